@@ -1,5 +1,6 @@
 //! Delivers one lane. Each round reads the gateway's cursor, gets an aggregate certificate of the
-//! source's newest checkpoint, sends one transaction, and waits until that is mined.
+//! source's newest checkpoint, sends one transaction, and waits until that is mined. A certificate that
+//! is ahead of the chain's time is kept until it is due, since a busy source's newest never would be.
 //!
 //! An idle lane makes no request. While the chain is halted, the lane's messages wait on their source.
 
@@ -13,7 +14,7 @@ use tidewater_evm::abi::{Gateway, LightClient};
 use tidewater_evm::{Block, Error as ChainError, SolCall, Transaction, calls};
 use tidewater_net::Channel;
 use tidewater_protocol::{
-    Committee, Delivery, Header, LaneState, Sequence, VerifiedHeader, VerifyError,
+    Certificate, Committee, Delivery, Header, LaneState, Sequence, VerifiedHeader, VerifyError,
 };
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -25,6 +26,8 @@ use super::turns::Turns;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest that a delivery waits for the chain's time to reach its checkpoint's.
 const MAX_CLOCK_WAIT_S: u64 = 60;
+/// A shorter wait is only that for the chain's next block.
+const MIN_CLOCK_WAIT_S: u64 = 15;
 
 #[derive(Debug, thiserror::Error)]
 enum RoundError {
@@ -50,6 +53,8 @@ pub(super) struct LaneCourier {
     /// Whether the last delivery reverted. The next ones are then simulated first, to waste no gas.
     has_reverted: bool,
     caution: Caution,
+    /// A checkpoint that was ahead of the chain's time, with its certificate.
+    early: Option<(Header, Certificate)>,
 }
 
 impl LaneCourier {
@@ -73,6 +78,7 @@ impl LaneCourier {
             final_cursor: 0,
             has_reverted: false,
             caution: Caution::NONE,
+            early: None,
         };
         tokio::select! {
             _ = follow => {}
@@ -113,15 +119,21 @@ impl LaneCourier {
         }
     }
 
-    /// Makes one delivery under `header`, or else waits for one block.
-    async fn round(&mut self, header: &Header) -> Result<(), RoundError> {
+    /// Makes one delivery under the early checkpoint or the `newest`, or else waits for one block.
+    async fn round(&mut self, newest: &Header) -> Result<(), RoundError> {
         let context = self.context.clone();
-        let (node, lane_of) = (&context.node, || Gateway::laneOfCall::new((header.ledger.0,)));
+        let (node, lane_of) = (&context.node, || Gateway::laneOfCall::new((newest.ledger.0,)));
         let (block, last_final) = try_join!(node.latest_block(), node.final_block())?;
         let (lane, final_lane) = try_join!(
             node.view(context.gateway, lane_of()),
             node.view_at(Some(last_final.number), context.gateway, lane_of()),
         )?;
+        self.early.take_if(|(it, _)| {
+            it.lane_head(context.ledger).size <= lane.cursor
+                || it.era != newest.era
+                || (it.era.0, it.epoch.0) != (lane.epoch.era, lane.epoch.epoch)
+        });
+        let header = &self.early.as_ref().map_or(newest, |(it, _)| it).clone();
         let size = header.lane_head(context.ledger).size;
         self.final_cursor = final_lane.cursor.min(lane.cursor);
         // The sealers follow the source's handovers, and install its committees.
@@ -173,21 +185,35 @@ impl LaneCourier {
     ) -> Result<(), RoundError> {
         let context @ Context { ledger, node, .. } = &*self.context.clone();
         let earliest_s = header.time_ms.saturating_sub(lane.maxClockSkewMs).div_ceil(1000);
-        if earliest_s > block.timestamp + MAX_CLOCK_WAIT_S {
-            return Err(RoundError::TimeAhead);
-        }
         let (genesis, head) =
             (context.committees.get().genesis().clone(), header.lane_head(*ledger));
+        // It is put back only while it is of use, so that any failure leads to the newest checkpoint.
+        let early = self.early.take().map(|(_, certificate)| certificate);
+        let was_early = early.is_some();
+        let certify = async {
+            let Some(certificate) = early else {
+                let certified = request_aggregate_of(&genesis, header, committee, validators);
+                return Ok(certified.await?.certificate().clone());
+            };
+            Ok::<_, LedgerError>(certificate)
+        };
+        if earliest_s > block.timestamp + MAX_CLOCK_WAIT_S {
+            self.early = Some((header.clone(), certify.await?));
+            return Err(RoundError::TimeAhead);
+        }
         let (first, max_bytes) = (Sequence(lane.cursor), node.file().max_transaction_bytes);
-        let (certified, batch) = try_join!(
-            request_aggregate_of(&genesis, header, committee, validators),
+        let (certificate, batch) = try_join!(
+            certify,
             self.source.read(*ledger, first..Sequence(head.size), head, max_bytes),
         )?;
+        // After a wait, the rest of its messages must not wait again under a newer checkpoint.
+        let has_waited = was_early || earliest_s > block.timestamp + MIN_CLOCK_WAIT_S;
+        let kept = has_waited.then(|| (header.clone(), certificate.clone()));
         let waiting_lanes = context.set_waiting(header.ledger, true);
         let allowance = Allowance::new(node.file(), block.gas_limit, waiting_lanes);
         let bodies = batch.messages.iter().map(|(_, body)| body);
         let (count, gas) = allowance.fit(bodies.take(self.caution.most_messages()));
-        let whole = Delivery { certificate: certified.certificate().clone(), batch }.prove()?;
+        let whole = Delivery { certificate, batch }.prove()?;
         let part = whole.part(first..Sequence(first.0 + count));
         let transaction =
             calls::deliver(context.gateway, part.as_ref().unwrap_or(whole.delivery()), gas)?;
@@ -199,6 +225,7 @@ impl LaneCourier {
             block = node.latest_block().await?;
         }
         let executed = self.execute(transaction).await;
+        self.early = kept.filter(|_| executed.is_ok());
         self.caution = match &executed {
             Ok(()) => self.caution.after_success(),
             Err(
