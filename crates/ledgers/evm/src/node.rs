@@ -197,9 +197,21 @@ impl Node {
     }
 
     /// The receipts of those transactions of `block` in which `contract` logged something, in order,
-    /// with only its logs.
+    /// with only its logs. It trusts the block's bloom filter.
     pub async fn receipts(&self, block: &Block, contract: Address) -> Result<Vec<Receipt>> {
         if !block.logs_bloom.contains_input(BloomInput::Raw(contract.as_slice())) {
+            return Ok(Vec::new());
+        }
+        self.receipts_ignoring_bloom(block, contract).await
+    }
+
+    /// Like [`Self::receipts`], for a node whose bloom filters may be wrong.
+    pub async fn receipts_ignoring_bloom(
+        &self,
+        block: &Block,
+        contract: Address,
+    ) -> Result<Vec<Receipt>> {
+        if block.transactions.is_empty() {
             return Ok(Vec::new());
         }
         // A node may lack this method, or cut its reply short. The rest is then read one by one.

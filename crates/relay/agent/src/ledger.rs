@@ -32,6 +32,7 @@ use crate::outbox::{Outbox, unavailable};
 use crate::recent_records::RecentRecords;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
+use crate::sealer::finality_lag::ChainTiming;
 use crate::seals::Seals;
 use crate::state::StepInput;
 use crate::stored_history::{StoredBlock, StoredHistory};
@@ -90,8 +91,10 @@ pub struct Shared {
     /// The height before which the store may have pruned blocks.
     kept_from: AtomicU64,
     pub cursor_index: Mutex<CursorIndex>,
-    /// A sealer's [`FinalChain::finality_lag_ms`].
-    pub finality_lag_ms: Mutex<u64>,
+    /// A sealer's measure of its chain's finality and clock.
+    pub chain_timing: Mutex<ChainTiming>,
+    /// A sealer's [`FinalChain::stopped_lanes`].
+    pub stopped_lanes: Mutex<Vec<LedgerId>>,
     pool: Mutex<SubmissionPool>,
     /// The digest of the last order whose pay-out the connector refused, and when that was.
     refused_order: Mutex<Option<(Digest, Instant)>>,
@@ -136,7 +139,8 @@ impl AgentLedger {
             recent: [Log::Headers, Log::Deliveries].map(RecentRecords::new).into(),
             kept_from: stored.retention.released(Log::Headers).into(),
             cursor_index: Mutex::default(),
-            finality_lag_ms: Mutex::default(),
+            chain_timing: Mutex::default(),
+            stopped_lanes: Mutex::default(),
             pool: pool.into(),
             refused_order: Mutex::default(),
             lease_held_at: watch::Sender::new(None),
@@ -420,7 +424,16 @@ impl FinalChain for AgentLedger {
     }
 
     fn finality_lag_ms(&self) -> u64 {
-        *self.finality_lag_ms.lock()
+        self.chain_timing.lock().finality_lag_ms
+    }
+
+    fn stopped_lanes(&self) -> Vec<LedgerId> {
+        self.stopped_lanes.lock().clone()
+    }
+
+    fn slow_chain_time_ms(&self) -> Option<u64> {
+        let slow_by_ms = self.chain_timing.lock().slow_by_ms?;
+        Some((Tokio.now().as_millis() as u64).saturating_sub_signed(slow_by_ms))
     }
 
     fn released(&self, destination: LedgerId) -> u64 {

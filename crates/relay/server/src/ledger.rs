@@ -105,6 +105,16 @@ pub trait FinalChain: LiveState {
         0
     }
 
+    /// The sources whose lanes that chain's contracts have stopped. No header shows a stop.
+    fn stopped_lanes(&self) -> Vec<LedgerId> {
+        Vec::new()
+    }
+
+    /// The time of that consensus, if its clock is behind this node's.
+    fn slow_chain_time_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// How many messages to `destination` this replica may still show, but can no longer promise to
     /// keep. One that prunes its own store has none.
     fn released(&self, _destination: LedgerId) -> u64 {

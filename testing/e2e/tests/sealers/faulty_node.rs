@@ -68,8 +68,16 @@ impl Chain for FaultyNode {
         Ok(BlockId { number, hash: Digest(block.hash.0) })
     }
 
-    async fn blocks(&self, numbers: Range<u64>) -> Result<Vec<ChainBlock>, ChainError> {
-        let (mut blocks, fault) = (self.chain.blocks(numbers).await?, self.fault());
+    async fn newest_time_ms(&self) -> Result<Option<u64>, ChainError> {
+        self.chain.newest_time_ms().await
+    }
+
+    async fn blocks(
+        &self,
+        numbers: Range<u64>,
+        is_thorough: bool,
+    ) -> Result<Vec<ChainBlock>, ChainError> {
+        let (mut blocks, fault) = (self.chain.blocks(numbers, is_thorough).await?, self.fault());
         blocks.truncate(if fault == Fault::Pages { 1 } else { usize::MAX });
         if fault == Fault::LosesLogs
             && let Some(block) = blocks.iter_mut().find(|it| !it.events.is_empty())

@@ -137,7 +137,8 @@ impl LaneHealth {
                 (to.inbound(source)?.era < from.tip.era).then_some(from.tip.era.0)
             }),
             frozen: to.map(|it| it.inbound(source).is_some_and(|it| it.frozen)),
-            paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
+            paused: (to.and_then(|it| it.inbound(source)?.paused).map(Paused::from))
+                .or_else(|| to?.is_stopped(source).then(Paused::stopped)),
             closing: state == Some(LaneState::Closing),
             closed: state == Some(LaneState::Closed),
             ..Default::default()

@@ -91,10 +91,18 @@ pub struct AssetLimits {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
     /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget`, `too_many_claims`,
-    /// `unconfirmed` or `closed`.
+    /// `unconfirmed`, `closed`, or `stopped` on an EVM chain.
     pub cause: &'static str,
     /// The cause as a sentence.
     pub reason: String,
+}
+
+impl Paused {
+    /// The stop of a lane into an EVM chain, which only the contracts know of.
+    pub(crate) fn stopped() -> Self {
+        let reason = "the chain's owner or sealers have stopped it: see `tidewater evm actions`";
+        Self { cause: "stopped", reason: reason.into() }
+    }
 }
 
 impl From<Pause> for Paused {

@@ -134,6 +134,12 @@ impl LedgerSnapshot {
         self.read_ms.saturating_sub(self.tip.time_ms).saturating_sub(self.finality_lag_ms())
     }
 
+    /// Whether a chain has stopped the lane from `source`, which no evidence has frozen.
+    pub fn is_stopped(&self, source: LedgerId) -> bool {
+        self.current.as_ref().is_some_and(|it| it.is_stopped(source))
+            && self.inbound(source).is_some_and(|it| !it.frozen)
+    }
+
     pub fn finality_lag_ms(&self) -> u64 {
         self.current.as_ref().map_or(0, |it| it.finality_lag_ms())
     }

@@ -66,9 +66,12 @@ impl RpcChain {
         self.node.view_at(at.map(|it| it.number), self.contracts.gateway, call).await
     }
 
-    async fn block(&self, number: u64) -> Result<ChainBlock> {
+    async fn block(&self, number: u64, is_thorough: bool) -> Result<ChainBlock> {
         let block = self.node.block(number).await?;
-        let receipts = self.node.receipts(&block, self.contracts.gateway).await?;
+        let receipts = match is_thorough {
+            true => self.node.receipts_ignoring_bloom(&block, self.contracts.gateway).await?,
+            false => self.node.receipts(&block, self.contracts.gateway).await?,
+        };
         let logs = receipts.iter().flat_map(|it| &it.logs);
         let events = logs.filter_map(|log| decode_event(log).transpose());
         let events = events.collect::<std::result::Result<_, _>>().map_err(|error| {
@@ -168,8 +171,17 @@ impl Chain for RpcChain {
         self.node.final_block().await.map(|block| id_of(&block)).map_err(failed)
     }
 
-    async fn blocks(&self, numbers: Range<u64>) -> Answer<Vec<ChainBlock>> {
-        let reads = stream::iter(numbers.take(BLOCKS_PER_READ)).map(|number| self.block(number));
+    async fn newest_time_ms(&self) -> Answer<Option<u64>> {
+        if self.node.file().finality == Finality::Latest {
+            return Ok(None);
+        }
+        let newest = self.node.latest_block().await.map_err(failed)?;
+        Ok(Some(newest.timestamp.saturating_mul(1000)))
+    }
+
+    async fn blocks(&self, numbers: Range<u64>, is_thorough: bool) -> Answer<Vec<ChainBlock>> {
+        let reads = stream::iter(numbers.take(BLOCKS_PER_READ))
+            .map(|number| self.block(number, is_thorough));
         let (mut reads, mut blocks) = (reads.buffered(BLOCKS_IN_FLIGHT), Vec::new());
         while let Some(read) = reads.next().await {
             match read {

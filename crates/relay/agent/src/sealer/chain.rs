@@ -26,9 +26,17 @@ pub trait Chain: Send + Sync + 'static {
     /// The newest final block.
     async fn final_block(&self) -> Result<BlockId, ChainError>;
 
+    /// The time of the newest block, final or not, in Unix milliseconds. `None` if each block is final at once.
+    async fn newest_time_ms(&self) -> Result<Option<u64>, ChainError>;
+
     /// The first of these final blocks and any number of the next, with the gateway's numbered events.
     /// Each event must be from the block with that very hash. The sealer detects missing events.
-    async fn blocks(&self, numbers: Range<u64>) -> Result<Vec<ChainBlock>, ChainError>;
+    /// It then asks with `is_thorough`, so that no hint such as a bloom filter decides what is read.
+    async fn blocks(
+        &self,
+        numbers: Range<u64>,
+        is_thorough: bool,
+    ) -> Result<Vec<ChainBlock>, ChainError>;
 
     /// The gateway's `eventCount()` after a block that has just been the newest final one.
     async fn event_count(&self, at: BlockId) -> Result<u64, ChainError>;

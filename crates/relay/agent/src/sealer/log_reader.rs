@@ -10,6 +10,8 @@ use super::error::SealerError;
 
 /// The most blocks that one request asks for.
 const BLOCKS_PER_READ: u64 = 256;
+/// For so many blocks after a missing event, the node's hints are not trusted.
+const THOROUGH_BLOCKS: u64 = 1024;
 
 /// How far a chain has been read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,11 +49,19 @@ pub struct LogReader {
     /// The held blocks with events when a later event was found missing. A copy with fewer events does
     /// not replace one, so a node that often loses logs need not give two whole answers in a row.
     kept: Vec<ChainBlock>,
+    /// Events were missing lately, so the blocks below this number are read thoroughly.
+    thorough_until: u64,
 }
 
 impl LogReader {
     pub fn new(position: Position) -> Self {
-        Self { released: position, read: position, held: Vec::new(), kept: Vec::new() }
+        Self {
+            released: position,
+            read: position,
+            held: Vec::new(),
+            kept: Vec::new(),
+            thorough_until: 0,
+        }
     }
 
     /// Returns the next complete blocks, and whether the node has no later final one.
@@ -63,7 +73,7 @@ impl LogReader {
         }
         if first <= newest.number {
             let numbers = first..(newest.number + 1).min(first + BLOCKS_PER_READ);
-            let blocks = chain.blocks(numbers.clone()).await?;
+            let blocks = chain.blocks(numbers.clone(), first < self.thorough_until).await?;
             if blocks.is_empty() {
                 return Err(self.rewind(format!("it lacks its final block {first}")));
             }
@@ -121,6 +131,10 @@ impl LogReader {
     fn rewind_keeping_if(&mut self, has_too_few: bool, problem: String) -> ReadError {
         let mut kept = std::mem::take(&mut self.held);
         kept.retain(|it| has_too_few && !it.events.is_empty());
+        if has_too_few {
+            let next = self.read.last.map_or(u64::MAX, |it| it.number + 1);
+            self.thorough_until = next.saturating_add(THOROUGH_BLOCKS);
+        }
         let error = self.rewind(problem);
         self.kept = kept;
         error
@@ -128,7 +142,7 @@ impl LogReader {
 
     /// Forgets the held blocks, so that they are read again.
     fn rewind(&mut self, problem: String) -> ReadError {
-        *self = Self::new(self.released);
+        *self = Self { thorough_until: self.thorough_until, ..Self::new(self.released) };
         ChainError(format!("the chain's node is incomplete: {problem}")).into()
     }
 }

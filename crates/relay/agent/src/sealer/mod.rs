@@ -17,7 +17,7 @@ mod chain;
 mod contract_state;
 mod era_ends;
 mod error;
-mod finality_lag;
+pub(crate) mod finality_lag;
 mod follower;
 mod log_reader;
 mod poster;

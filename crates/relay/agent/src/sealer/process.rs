@@ -4,12 +4,14 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_connector::pb::sealing_server::SealingServer;
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{listen, run_on};
 use tidewater_server::PollListener;
+use tidewater_server::{LiveState, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -185,10 +187,17 @@ impl Reading<'_> {
             return Ok(None);
         }
         in_time(self.contracts.check(&replay.host, at, self.chain)).await?;
+        let newest_ms = in_time(async { Ok(self.chain.newest_time_ms().await?) }).await?;
         self.checked = Some(at.number);
-        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let lag_ms = self.lag.on_final_block(replay.host.header().time_ms, now_ms);
-        *self.follower.ledger.finality_lag_ms.lock() = lag_ms;
+        let (ledger, final_ms) = (&self.follower.ledger, replay.host.header().time_ms);
+        *ledger.chain_timing.lock() = self.lag.on_final_block(
+            final_ms,
+            newest_ms.unwrap_or(final_ms),
+            ledger.runtime().now().as_millis() as u64,
+            ledger.clock_correction_ms.load(Relaxed),
+        );
+        let stopped = self.contracts.lanes.iter().filter(|(_, it)| it.exists && it.is_stopped);
+        *ledger.stopped_lanes.lock() = stopped.map(|(source, _)| *source).collect();
         let (replay, contracts) = (replay.clone(), self.contracts.clone());
         Ok(Some(Checked { replay, contracts, number: at.number }))
     }

@@ -19,6 +19,7 @@ pub struct CurrentState {
     header: VerifiedHeader,
     inbound: Vec<InboundLane>,
     finality_lag_ms: u64,
+    stopped: Vec<LedgerId>,
 }
 
 impl CurrentState {
@@ -30,6 +31,11 @@ impl CurrentState {
     /// For an EVM chain, how old its newest header usually gets, by the word of f + 1 sealers.
     pub fn finality_lag_ms(&self) -> u64 {
         self.finality_lag_ms
+    }
+
+    /// Whether an EVM chain's contracts have stopped the lane from `source`, by the word of f + 1 sealers.
+    pub fn is_stopped(&self, source: LedgerId) -> bool {
+        self.stopped.contains(&source)
     }
 
     /// The lanes into the ledger, ordered by source. It has none from a newcomer until it has
@@ -51,11 +57,18 @@ impl Replicas {
             ReplicaError::unless(position >= floor, "a stale reply")?;
             let lanes = Option::<Vec<_>>::from_iter(reply.inbound.iter().map(decode_lane));
             let lanes = lanes.ok_or_else(|| ReplicaError::Failed("a malformed lane".into()))?;
-            Ok((lanes, reply.finality_lag_ms))
+            Ok((lanes, (reply.finality_lag_ms, reply.stopped_lanes)))
         };
-        let combined = |reports: &[(Vec<InboundLane>, u64)]| {
-            let (lanes, lags): (Vec<_>, Vec<_>) = reports.iter().cloned().unzip();
-            combine(self.quorums, &lanes).zip(self.quorums.reached(lags.into_iter()))
+        let combined = |reports: &[(Vec<InboundLane>, (u64, _))]| {
+            let (lanes, (lags, stops)): (Vec<_>, (Vec<_>, Vec<Vec<u32>>)) =
+                reports.iter().cloned().unzip();
+            let lanes = combine(self.quorums, &lanes)?;
+            let is_stopped = |source: &LedgerId| {
+                let says = stops.iter().map(|it| u64::from(it.contains(&source.0.into())));
+                self.quorums.reached(says) == Some(1)
+            };
+            let stopped = Vec::from_iter(lanes.iter().map(|it| it.source).filter(is_stopped));
+            Some((lanes, self.quorums.reached(lags.into_iter())?, stopped))
         };
         let rounds = async {
             loop {
@@ -67,10 +80,11 @@ impl Replicas {
             }
         };
         let undecided = |_| LedgerError::Unavailable("too few replicas agree".into());
-        let (mut inbound, finality_lag_ms) = timeout(DEADLINE, rounds).await.map_err(undecided)?;
+        let (mut inbound, finality_lag_ms, stopped) =
+            timeout(DEADLINE, rounds).await.map_err(undecided)?;
         inbound.retain(|lane| lane.source != self.ledger);
         inbound.sort_by_key(|lane| lane.source);
-        Ok(CurrentState { header, inbound, finality_lag_ms })
+        Ok(CurrentState { header, inbound, finality_lag_ms, stopped })
     }
 }
 

@@ -32,10 +32,12 @@ impl<L: FinalChain> Frontend<L> {
             relayer_rules: self.relayer_rules().map_or(0, |it| it.0.into()),
             finality: tip.header().proof().to_bytes(),
             finality_lag_ms: self.ledger.finality_lag_ms(),
+            stopped_lanes: self.ledger.stopped_lanes().iter().map(|it| it.0.into()).collect(),
             scheduled_recovery: tip.scheduled_recovery().map(|it| it.to_bytes()),
             inbound: encode_lanes(tip.inbound()),
             ready: self.ledger.is_ready(),
-            time_ms: self.ledger.next_block_time_ms(),
+            time_ms: (self.ledger.next_block_time_ms())
+                .min(self.ledger.slow_chain_time_ms().unwrap_or(u64::MAX)),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
             ..Default::default()
         })
