@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import re
 from collections import Counter, defaultdict
 from decimal import Decimal
 from types import SimpleNamespace
@@ -36,6 +37,13 @@ def is_in_gap(name, gaps, missing="messages"):
     return any(it["start"] <= name[2] < it["end"] for it in lane_gaps)
 
 
+def logged_gaps(log):
+    """The gaps of messages in an archive's log. One may have been filled before anybody asked."""
+    found = re.findall(r"missing=Messages lane=(\d+)/(\d+) sequences=Sequence\((\d+)\)..Sequence\((\d+)\)", log)
+    keys = "source", "destination", "start", "end"
+    return [dict(zip(keys, map(int, it)), missing="messages") for it in set(found)]
+
+
 class Statements:
     """`facts` has what check.py has found: our messages, their receipts, the headers and the faults."""
 
@@ -47,6 +55,8 @@ class Statements:
         self.ledgers = {number: it for number, it in facts.ledgers.items() if "archive" in it}
         self.ours = dict(self._our_messages())
         self.gaps = defaultdict(list)
+        # A row from one of these was recovered, and so is exempt from the order of time.
+        self.lost = defaultdict(list, facts.logged_gaps)
         self.totals = defaultdict(lambda: ([], []))
         for (ledger, _), header in sorted(facts.headers.items()):
             self.totals[ledger][0].append(header.time_ms)
@@ -104,6 +114,9 @@ class Statements:
             return {"refunded"}
         return allowed | {"refused"} | ({"refunded"} if refund.header.time_ms <= page.time_ms else set())
 
+    def _on_time(self, ledger, rows):
+        return [it for it in rows if not is_in_gap(name_of(it), self.lost[ledger])]
+
     def check_row(self, row, ledger, account, page):
         name, body, where = name_of(row), row["body"], page.where
         ours, is_sent = self.ours.get(name), name[0] == ledger
@@ -117,6 +130,10 @@ class Statements:
         due_ms = ours and ours.final_ms if is_sent else receipt and receipt.header.time_ms
         # A database's or a chain's send gets a later time if its block was pruned unread.
         may_be_later = is_sent and self.gaps[ledger] and {"url", "application"} & self.ledgers[ledger].keys()
+        # Any other row must say so, with a period that has the true time.
+        may_be_later = (
+            may_be_later or is_sent and row["earliest_ms"] is not None and row["earliest_ms"] <= (due_ms or 0)
+        )
         is_dated = row["time_ms"] == due_ms or may_be_later and row["time_ms"] > (due_ms or 0)
         if due_ms and not is_dated and not is_in_gap(name, page.gaps, "times"):
             self.flag("P377 time", name, row["time_ms"], due_ms, where)
@@ -137,9 +154,10 @@ class Statements:
             self.flag("P377 complete, and lacks something", where)
         for row in page.items:
             self.check_row(row, ledger, account, page)
-        for a, b in itertools.pairwise(page.items):
-            if a["position"] >= b["position"] or a["time_ms"] > b["time_ms"]:
-                self.flag("P389 order", a["message"], b["message"], where)
+        for key, rows in ("position", page.items), ("time_ms", self._on_time(ledger, page.items)):
+            for a, b in itertools.pairwise(rows):
+                if a[key] > b[key] or a["position"] == b["position"]:
+                    self.flag("P389 order", a["message"], b["message"], where)
         if account == ALL and event["e"] != "search" and not page.gaps:
             self.check_run(page.items, ledger, where)
         return page
@@ -147,14 +165,26 @@ class Statements:
     def check_run(self, rows, ledger, where):
         """Everybody's rows skip no number, and as many precede them as the signed headers count."""
         times, totals = self.totals[ledger]
-        last = {}
+        last, lost = {}, self.lost[ledger]
+        most_lost = sum(it["end"] - it["start"] for it in lost)
         for offset, row in enumerate(rows):
             name, position = name_of(row), row["position"]
-            if position != rows[0]["position"] + offset or last.get(name[:2], name[2] - 1) != name[2] - 1:
+            previous, is_late = last.get(name[:2], name[2] - 1), is_in_gap(name, lost)
+            follows = previous < name[2] and all(
+                is_in_gap((*name[:2], it), lost) for it in range(previous + 1, name[2])
+            )
+            if position != rows[0]["position"] + offset or not (follows or is_late):
                 self.flag("P377 a lane's rows skip or repeat", name, where)
+            if is_late:
+                continue
             last[name[:2]] = name[2]
             before, after = bisect.bisect_left(times, row["time_ms"]), bisect.bisect_right(times, row["time_ms"])
-            if before and position < totals[before - 1] or after < len(totals) and position >= totals[after]:
+            if (
+                before
+                and position < totals[before - 1] - most_lost
+                or after < len(totals)
+                and position >= totals[after]
+            ):
                 self.flag("P377 too few or too many earlier rows", name, position, where)
 
     def check_follower(self, ledger, account, due):
@@ -197,7 +227,7 @@ class Statements:
             self.flag("P389 a follower has other rows", len(read), len(page.items), page.where)
         if account != ALL and closings[0]["csv"] != [[it["position"], it["outcome"]] for it in page.items]:
             self.flag("P377 the CSV differs", page.where)
-        if account == ALL and not page.gaps:
+        if account == ALL and not page.gaps and not self.lost[ledger]:
             self.check_caps(ledger, page.items)
         return page
 
@@ -254,8 +284,9 @@ class Statements:
             is_behind = set(lacking) == set(listed[-len(lacking) :])
             rule = "P380 a webhook is still behind" if is_behind else "P378 credits never posted"
             self.flag(rule, len(lacking), lacking[:3], where)
-        both = booked.keys() & set(listed)
-        is_by_time = all(a[1]["time_ms"] <= b[1]["time_ms"] for a, b in itertools.pairwise(booked.values()))
+        on_time = self._on_time(ledger, [row for _, row in booked.values()])
+        both = set(map(name_of, on_time)) & set(listed)
+        is_by_time = all(a["time_ms"] <= b["time_ms"] for a, b in itertools.pairwise(on_time))
         if not is_by_time or [it for it in booked if it in both] != [it for it in listed if it in both]:
             self.flag("P378 order", where)
 
