@@ -24,6 +24,7 @@ Receipts under retired keys are refused, although `status` takes them from a lis
 
 Binding recovered sends to the ledger's own later lane head was considered. It would need no question about a frozen lane, but works only backwards from the gap's end, and stops at the first hole in the other copy.
 
-**Times.** An applied message has its exact time in its receipt. A sent one's block is gone, so it gets the time of the checkpoint under which it was delivered. It was sent after the previous checkpoint, and if those are on different days a gap of times remains. A gap of times within one day is no longer shown, since a statement is of whole days.
+**Times.** An applied message has its exact time in its receipt. A sent one's block is gone, so it gets the time of the checkpoint under which it was delivered. It was sent after the previous checkpoint, and if those are on different days a gap of times remains. Within one day none is listed, since a statement is of whole days, and a gap for each run would keep every such statement incomplete and crowd out the real gaps.
+The first version left it at that, and the recorded check found 384 rows with a wrong time and nothing to say so. Such a row now has `earliest_ms`. A CSV has no column for it.
 
-**Numbers.** In the tests, a debug build recovers about 38 MB of notices from each kind of copy within the test's 22 to 25 s, most of which is spent on making the ledgers prune. The rate for millions of small messages was not measured. A destination shows its messages singly, so that copy is by far the slowest.
+**Numbers.** In a play of the recorded check with 276,829 messages, where two of three archives were away for twice the retention and all were put back from copies, no row was wrong, repeated or skipped apart from those times. Gaps remained where both ends had missed the receipts. In the tests, a debug build recovers about 38 MB of notices from each kind of copy within the test's 22 to 25 s, most of which is spent on making the ledgers prune. The rate for millions of small messages was not measured. A destination shows its messages singly, so that copy is by far the slowest.

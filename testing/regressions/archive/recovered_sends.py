@@ -56,6 +56,7 @@ def check():
     until("the archive", lambda: statement(net, "london").get("complete"))
     net.stop("archive/0" if COPY == "archive" else "archive/0..1")
     paid = [net.pay("london/1", "frankfurt/2", 5, "--reference", it, "--wait") for it in "ab"]
+    sent_ms = net.json("status", paid[0])["timeline"][0]["time_ms"]
     wanted = [("a", "delivered"), ("b", "delivered")]
     # A refund is a credit, of which only the other archive keeps this ledger's receipt.
     if COPY != "destination":
@@ -76,6 +77,9 @@ def check():
         return not lacks and list(zip(references(found), told, strict=True)) == wanted
 
     expect(within(120, whole), f"it has {statement(net, 'london/1')}")
+    row = statement(net, "london/1", "--reference", "a")["items"][0]
+    period = row["time_ms"] if row["earliest_ms"] is None else row["earliest_ms"], row["time_ms"]
+    expect(period[0] <= sent_ms <= period[1], f"it was sent at {sent_ms}, and is dated {period}")
     net.pay("london/1", "frankfurt/2", 5, "--reference", "later", "--wait")
     await_outcome(net, "london", "later", "delivered")
     found = statement(net, "london")

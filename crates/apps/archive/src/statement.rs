@@ -155,6 +155,8 @@ pub struct Entry {
     pub position: u64,
     /// The time of the ledger's block that sent or applied it, in Unix milliseconds.
     pub time_ms: u64,
+    /// If that block was pruned unread, `time_ms` is a later one's, and the true time is not before this.
+    pub earliest_ms: Option<u64>,
     /// Its id.
     pub id: MessageId,
     /// The era of its source in which the ledger sent it, or which the ledger had adopted when it applied it.
@@ -164,8 +166,6 @@ pub struct Entry {
     /// What has become of it.
     pub outcome: EntryOutcome,
 }
-
-canonical!(struct Entry { position, time_ms, id, source_era, body, outcome });
 
 impl Entry {
     /// The id that its sender or its recipient was given (ledger.md, "Ids"). It never changes, since

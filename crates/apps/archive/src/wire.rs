@@ -3,7 +3,7 @@
 //! A canonical encoding cannot grow, and archives, gateways and commands are upgraded in any order. So whatever
 //! is added to a [`Query`] or a [`Statement`] travels in a field of its own.
 
-use tidewater_protocol::{Decode, DecodeError, Encode};
+use tidewater_protocol::{Bytes, Decode, DecodeError, Encode, Era, MessageId};
 
 use crate::pb::{SearchReply, SearchRequest};
 use crate::{Bookmark, Entry, EntryOutcome, Query, Statement};
@@ -27,29 +27,31 @@ impl TryFrom<&SearchRequest> for Query {
     }
 }
 
+/// The fields of an [`Entry`] that are in [`SearchReply::statement`].
+type EntryFields = ((u64, u64), MessageId, Era, (Bytes, EntryOutcome));
+
 impl From<Statement> for SearchReply {
     fn from(page: Statement) -> Self {
-        let Statement {
-            mut entries,
-            next,
-            has_more,
-            is_current,
-            is_one_spelling,
-            gaps,
-            height,
-            time_ms,
-            assets,
-        } = page;
-        let mut unposted = Vec::new();
-        for entry in entries.iter_mut().filter(|it| it.outcome == EntryOutcome::Unposted) {
-            entry.outcome = EntryOutcome::Delivered;
-            unposted.push(entry.position);
+        let Statement { next, has_more, is_current, gaps, height, time_ms, .. } = page;
+        let mut reply = Self {
+            next_row: next.row,
+            is_one_spelling: page.is_one_spelling,
+            assets: page.assets.iter().map(Encode::to_bytes).collect(),
+            ..Self::default()
+        };
+        let mut entries = Vec::<EntryFields>::new();
+        for Entry { position, time_ms, earliest_ms, id, source_era, body, mut outcome } in
+            page.entries
+        {
+            if outcome == EntryOutcome::Unposted {
+                outcome = EntryOutcome::Delivered;
+                reply.unposted.push(position);
+            }
+            reply.earliest_ms.extend(earliest_ms.map(|it| (position, it)));
+            entries.push(((position, time_ms), id, source_era, (body, outcome)));
         }
-        let statement =
-            (entries, (next.store, next.position), (has_more, is_current), (gaps, height, time_ms))
-                .to_bytes();
-        let assets = assets.iter().map(Encode::to_bytes).collect();
-        Self { statement, next_row: next.row, is_one_spelling, unposted, assets }
+        let extent = ((has_more, is_current), gaps, height, time_ms);
+        Self { statement: (entries, (next.store, next.position), extent).to_bytes(), ..reply }
     }
 }
 
@@ -57,28 +59,25 @@ impl TryFrom<SearchReply> for Statement {
     type Error = DecodeError;
 
     fn try_from(reply: SearchReply) -> Result<Self, DecodeError> {
-        let SearchReply { statement, next_row, is_one_spelling, unposted, assets } = reply;
-        let (mut entries, (store, position), (has_more, is_current), (gaps, height, time_ms)): (
-            Vec<Entry>,
-            _,
-            _,
-            _,
-        ) = Decode::from_bytes(statement)?;
-        for entry in entries.iter_mut().filter(|it| unposted.binary_search(&it.position).is_ok()) {
-            entry.outcome = EntryOutcome::Unposted;
-        }
-        let next = Bookmark { store, position, row: next_row };
-        let assets = assets.into_iter().map(Decode::from_bytes).collect::<Result<_, _>>()?;
+        let (entries, (store, position), extent): (Vec<EntryFields>, _, _) =
+            Decode::from_bytes(reply.statement)?;
+        let ((has_more, is_current), gaps, height, time_ms) = extent;
+        let entry = |((position, time_ms), id, source_era, (body, outcome)): EntryFields| {
+            let is_unposted = reply.unposted.binary_search(&position).is_ok();
+            let outcome = if is_unposted { EntryOutcome::Unposted } else { outcome };
+            let earliest_ms = reply.earliest_ms.get(&position).copied();
+            Entry { position, time_ms, earliest_ms, id, source_era, body, outcome }
+        };
         Ok(Self {
-            entries,
-            next,
+            entries: entries.into_iter().map(entry).collect(),
+            next: Bookmark { store, position, row: reply.next_row },
             has_more,
             is_current,
-            is_one_spelling,
+            is_one_spelling: reply.is_one_spelling,
             gaps,
             height,
             time_ms,
-            assets,
+            assets: reply.assets.into_iter().map(Decode::from_bytes).collect::<Result<_, _>>()?,
         })
     }
 }

@@ -55,6 +55,8 @@ pub struct StatementRow {
     pub position: u64,
     /// The time of this ledger's block that sent or applied it.
     pub time_ms: u64,
+    /// If that block was pruned unread, `time_ms` is a later one's, and the true time is not before this.
+    pub earliest_ms: Option<u64>,
     /// Its id and body.
     #[serde(flatten)]
     pub contents: Contents,
@@ -149,8 +151,9 @@ impl StatementRow {
         };
         let contents =
             Contents { message: entry.name(), ..Contents::of(entry.id, &entry.body, register) };
-        let (&Entry { position, time_ms, .. }, exact_message) = (entry, entry.exact_name());
-        Self { position, time_ms, contents, exact_message, outcome, reason }
+        let (&Entry { position, time_ms, earliest_ms, .. }, exact_message) =
+            (entry, entry.exact_name());
+        Self { position, time_ms, earliest_ms, contents, exact_message, outcome, reason }
     }
 
     fn cells(&self, register: &Register) -> impl Iterator<Item = String> {

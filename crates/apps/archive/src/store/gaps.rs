@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_protocol::{Era, Lane, Sequence};
+use tidewater_protocol::{Era, Lane, MessageId, Sequence};
 
 use super::{Reader, Table, Writer};
 use crate::{Day, Error, Gap, Missing};
@@ -12,10 +12,8 @@ fn key(gap: &Gap) -> Vec<u8> {
 }
 
 impl Gap {
-    /// Whether it can make a statement wrong. Those are of whole days.
-    fn hides_something(&self) -> bool {
-        let days = [self.period.start, self.period.end.saturating_sub(1)].map(Day::of);
-        !self.sequences.is_empty() && (self.missing != Missing::Times || days[0] != days[1])
+    fn is_within_a_day(&self) -> bool {
+        Day::of(self.period.start) == Day::of(self.period.end.saturating_sub(1))
     }
 
     /// What is left of it before and after the messages `found`. Either part may be empty.
@@ -29,8 +27,12 @@ impl Gap {
 impl Reader<'_> {
     /// Every gap, in the order of their lanes and numbers.
     pub fn gaps(&self) -> impl Iterator<Item = Result<Gap, Error>> + use<> {
-        let stored = self.records(Table::Gaps.prefix());
-        stored.filter(|it| it.as_ref().map_or(true, Gap::hides_something))
+        self.records(Table::Gaps.prefix())
+    }
+
+    /// The earliest time at which message `id` may have been sent, if its block was pruned unread.
+    pub(super) fn earliest_ms(&self, id: MessageId) -> Result<Option<u64>, Error> {
+        Ok(self.run(Table::Undated, id, Era(0))?.map(|it| it.1))
     }
 
     /// The gaps that are of the kind of `gap`, and share a message with it.
@@ -56,15 +58,23 @@ impl Reader<'_> {
 impl Writer<'_> {
     pub fn add_gap(&mut self, gap: &Gap) {
         let Gap { missing, lane, sequences, .. } = gap;
-        if gap.hides_something() {
-            tracing::warn!(?missing, %lane, ?sequences, "this was pruned before the archive could read it");
-            self.put(key(gap), gap);
+        if sequences.is_empty() {
+            return;
         }
+        if *missing == Missing::Times {
+            self.put_run(Table::Undated, (*lane, Era(0)), sequences.clone(), gap.period.start);
+            // Its rows say so themselves, and are in the right statements, which are of whole days.
+            if gap.is_within_a_day() {
+                return;
+            }
+        }
+        tracing::warn!(?missing, %lane, ?sequences, "this was pruned before the archive could read it");
+        self.put(key(gap), gap);
     }
 
     /// Replaces `gap` with what is `left` of it.
     pub(super) fn shrink_gap(&mut self, gap: &Gap, left: &[Gap]) {
-        let left = Vec::from_iter(left.iter().filter(|it| it.hides_something()));
+        let left = Vec::from_iter(left.iter().filter(|it| !it.sequences.is_empty()));
         if left.iter().all(|it| key(it) != key(gap)) {
             self.remove(key(gap));
         }

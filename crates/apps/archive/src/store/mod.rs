@@ -100,6 +100,8 @@ enum Table {
     Unposted = 38,
     /// By a webhook's name and a position, an unposted credit that its cursor has passed.
     Deferred = 39,
+    /// Runs of outbound messages whose blocks were pruned unread, with the earliest time that those may have.
+    Undated = 40,
 }
 
 impl Table {

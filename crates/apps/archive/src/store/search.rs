@@ -76,7 +76,9 @@ impl Reader<'_> {
             true => self.sending_era(id)?,
             false => self.applying_era(position, id, adopted_era(last, id.lane.source))?,
         };
-        Ok(Entry { position, time_ms, id, source_era, body, outcome })
+        let earliest_ms =
+            if id.lane.source == self.store.ledger { self.earliest_ms(id)? } else { None };
+        Ok(Entry { position, time_ms, earliest_ms, id, source_era, body, outcome })
     }
 
     /// The era of the page that sent message `id`, or else of the certificate with which it was recovered.
