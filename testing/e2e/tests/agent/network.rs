@@ -22,7 +22,7 @@ use tokio::runtime::Runtime;
 use crate::driver::{Workspace, eventually};
 use crate::memory_connector::{MemoryConnector, Stage, Store};
 
-pub const NAMES: [&str; 3] = ["london", "frankfurt", "new-york"];
+pub const NAMES: [&str; 6] = ["london", "frankfurt", "new-york", "tokyo", "singapore", "zurich"];
 pub const BINARY: &str = env!("CARGO_BIN_EXE_e2e_tidewater");
 
 pub fn agent(ledger: usize) -> NodeName {
