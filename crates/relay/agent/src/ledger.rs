@@ -27,12 +27,12 @@ use tokio::sync::{Notify, broadcast, watch};
 
 use crate::cursor_index::CursorIndex;
 use crate::effects::{self, NoEvent};
+use crate::finality_lag::ChainTiming;
 use crate::metrics::AgentMetrics;
 use crate::outbox::{Outbox, unavailable};
 use crate::recent_records::RecentRecords;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
-use crate::sealer::finality_lag::ChainTiming;
 use crate::seals::Seals;
 use crate::state::StepInput;
 use crate::stored_history::{StoredBlock, StoredHistory};

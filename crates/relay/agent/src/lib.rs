@@ -23,6 +23,7 @@ mod cursor_index;
 mod effects;
 mod ended;
 mod error;
+mod finality_lag;
 mod history;
 pub mod hooks;
 mod journal;

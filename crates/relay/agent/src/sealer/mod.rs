@@ -17,7 +17,6 @@ mod chain;
 mod contract_state;
 mod era_ends;
 mod error;
-pub(crate) mod finality_lag;
 mod follower;
 mod log_reader;
 mod poster;

@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 use super::chain::{Chain, ChainError};
 use super::contract_state::ContractState;
 use super::error::SealerError;
-use super::finality_lag::FinalityLag;
 use super::follower::Follower;
 use super::log_reader::{LogReader, ReadError};
 use super::poster::{Checked, Poster};
@@ -26,6 +25,7 @@ use super::sealing::Sealing;
 use super::store::Store;
 use crate::Config;
 use crate::config::last_signed_file;
+use crate::finality_lag::FinalityLag;
 use crate::node::{Node, Threads};
 use crate::restore::{OwnRecord, RestoreGate};
 
