@@ -30,7 +30,23 @@ Each begins with a summary.
 
 ## Bugs
 
-Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](reviews/promise-checks.md) records each check from outside, and [another page](measurements/cost-of-the-fixes.md) what the fixes have cost. [The open bugs](bugs/open-bugs.md) has the causes of new ones that are not fixed.
+Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](reviews/promise-checks.md) records each check from outside, and [another page](measurements/cost-of-the-fixes.md) what the fixes have cost. [One table](bugs/open-bugs.md) has the state of every known bug.
+
+## The checks since `42474383`
+
+| entry | status |
+| --- | --- |
+| [The leads and small faults of the checks of `42474383`](reviews/leads-of-42474383.md) | current |
+| [A check of clocks, forks, full disks and altered frames](reviews/check-of-faults.md) | current |
+| [A check of the upgrade, standby agents and the journal](reviews/check-of-the-upgrade.md) | current |
+| [The recorded check of `0fe20c73`](reviews/check-of-the-record.md) | current |
+| [A reading of the fixes of the archive and the gateway](reviews/reading-of-the-archives-fixes.md) | current |
+| [A reading of the fixes of databases, moves and the journal](reviews/reading-of-the-databases-fixes.md) | current |
+| [The archive's store](decisions/archive-store.md) | current |
+| [Filling an archive's gaps from the other copies](decisions/filling-an-archives-gaps.md) | current |
+| [A moved agent needs its own proof and its operator's word](decisions/moving-an-agent.md) | current |
+| [Send ids go on from the clock](decisions/send-ids.md) | current |
+| [Leases for a state sync](decisions/state-sync-leases.md) | current |
 
 ## One history for each ledger
 

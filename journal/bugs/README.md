@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../README.md#known-issues) list those that are open.
+Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../README.md#known-issues) list those that are open, and [one table](open-bugs.md) has the state of each since `42474383`.
 
 - [A complete statement lacked the payments to an account's other address](an-accounts-other-address.md)
 - [`recovery adopt` failed with "too old to know", or passed over pruned payments](bug-adopt-too-old.md)
@@ -366,7 +366,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Within one set, a failed row's key could not be used again](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
 - [`backup --ledger` did not know a joined ledger's name](bug-backup-by-name.md)
-- [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
+- [Every known bug, and its state](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)
 - [tops-13: a dismissed refund was called refunded after an upgrade](bug-tops-13.md)
@@ -436,7 +436,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [lead-21: `balance` failed while an asset joined](bug-lead-21.md)
 - [aclient-1: after a revision, an account that the owner's function rejected could pay](bug-aclient-1.md)
 - [acore-1, acore-2: after a restore, a call was taken to have run on another's record](bug-acore-1.md)
-- [acore-3, acore-4: a call's second run after a restore differs from its first (ended with the lossy restore)](bug-acore-3.md)
+- [acore-3, acore-4: a call's second run after a restore differs from its first (open)](bug-acore-3.md)
 - [aops-1, aops-2: a damaged mirror's repair collided with the backup, or did not use it](bug-aops-1.md)
 - [aops-3: a candidate that lost its number failed its host's backups](bug-aops-3.md)
 - [A lost account's debt was never collected if it came after the pay-out of its claim](bug-late-debt.md)
@@ -496,3 +496,87 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A replay changed a payment's date](a-replay-changed-a-payments-date.md)
 - [The audit gave up on replicas that were still backfilling](audit-gave-up-on-a-backfill.md)
 - [A test's false word was taken before the next checkpoint](a-word-was-taken-before-the-next-checkpoint.md)
+- [An owner cannot close an account that keeps sending (open)](a-busy-account-cannot-be-closed.md)
+- [A payment to a lost ledger stayed `pending` for good](a-closed-lanes-payment-stayed-pending.md)
+- [The conversion of a damaged archive keeps its loss, unannounced (open)](a-conversion-keeps-old-damage.md)
+- [A database's account `0x…` had an empty statement, and `Müller` was hex in a CSV](a-databases-account-0x-had-an-empty-statement.md)
+- [A step whose sync had failed never reached the journal's disk](a-failed-sync-voided-a-step-of-the-journal.md)
+- [A list of hosts led to another server, ended the agent, or hung](a-list-of-hosts-went-wrong.md)
+- [A listener never hears of a credit after a replay (open)](a-listener-misses-a-replayed-credit.md)
+- [A local chain that was stopped under load came back broken](a-local-chain-was-saved-in-mid-block.md)
+- [A local server with Debian's default `ssl = on` is refused (open)](a-local-server-with-ssl-is-refused.md)
+- [A login paid from another's account](a-login-paid-from-anothers-account.md)
+- [One cent with a long reference stopped the payee bank's webhook for good](a-long-reference-stopped-a-webhook.md)
+- [After a journal was lost, nothing asked for a new backup](a-lost-journal-was-no-gap.md)
+- [An account with a mistyped ledger has an empty, complete statement (open)](a-mistyped-ledger-has-an-empty-statement.md)
+- [A network that a power cut had stopped could not be moved](a-move-after-a-power-cut-ended-a-ledger.md)
+- [A move beside a dead ledger ends every database (open)](a-move-beside-a-dead-ledger.md)
+- [Moving a stopped network ended every database in it](a-move-ended-every-database.md)
+- [A pay-out's row in `tidewater.received` has a payment's id (open)](a-pay-out-has-a-payments-id.md)
+- [A pay-out has no row in a statement, and no event (open)](a-pay-out-reaches-no-statement.md)
+- [After a restart, a payment takes effect after its deadline](a-payment-is-dated-before-an-outage.md)
+- [A planted bug's panic was printed like a failure](a-planted-panic-looked-like-a-failure.md)
+- [After a peer's recovery, every earlier row had another `message`](a-recovery-renamed-earlier-rows.md)
+- [A spreadsheet turns the reference "March 2027" into a date (open)](a-reference-becomes-a-date.md)
+- [A refund that arrived during a database's restore never reached its sender](a-refund-during-a-restore-went-to-suspense.md)
+- [`limits pay-out` called a refused transfer credited](a-refused-transfer-was-called-credited.md)
+- [A released migration was edited](a-released-migration-was-edited.md)
+- [A replay as root keeps the agent from starting (open)](a-replay-as-root-locks-the-agent-out.md)
+- [A replay fails until the restored server has a standby (open)](a-replay-needs-the-standby-first.md)
+- [A replay past a damaged step can miscount spare shares (open)](a-replay-past-damage-miscounts-shares.md)
+- [A replay respelled an address, and its repeat was "a different send"](a-replay-respelled-an-address.md)
+- [After a restart, an archive posted 12.50 CHF as `1250`, and answered a retired key](a-restart-forgot-assets-and-revisions.md)
+- [After an agent's restart, `health` misses a late lane (open)](a-restart-hides-a-late-lane.md)
+- [A restored SQLite example let an account spend its value twice](a-restored-sqlite-example-spent-twice.md)
+- [`restore` says "has lost nothing" of a mirror that was given up (open)](a-retired-mirror-counts-as-current.md)
+- [A second succession paid one payment twice, and lost another](a-second-succession-paid-twice.md)
+- [Any user can make a ledger wait for one that is gone](a-send-to-a-gone-ledger-stops-its-source.md)
+- [A chain whose clock is over a minute slow takes nothing from a busy source](a-slow-chain-takes-nothing-from-a-busy-source.md)
+- [A standby agent that had missed a revision called the store damaged](a-standby-that-missed-a-revision.md)
+- [A distant replica of a large ledger never catches up](a-state-sync-outlasts-its-snapshot.md)
+- [A lane that a chain's owner has stopped is shown nowhere](a-stopped-lane-is-shown-nowhere.md)
+- [A database's successor opened without an asset that joined after the backup](a-successor-dropped-a-later-asset.md)
+- [A successor without `accounts-N.opening` started with every balance at 0](a-successor-opened-without-its-balances.md)
+- [A test passed although a node had panicked](a-test-passed-although-a-node-had-panicked.md)
+- [A sealer stops for good at a block whose bloom lacks its logs](a-wrong-bloom-stops-a-sealer.md)
+- [A wrong clock makes `health` pass for a halted chain, or a lane that stands](a-wrong-clock-passes-for-slow-finality.md)
+- [After an outage, the only agent that may sign sleeps through its backoff (open)](agents-back-off-past-an-outage.md)
+- [An agent could give itself its operator's word](an-agent-gave-itself-the-word.md)
+- [An agent could take the lease from a replay](an-agent-interrupted-a-replay.md)
+- [The archive's new store needed room that it had no right to](an-archives-repair-needed-room.md)
+- [An `@` in a URL's query leads to another server, and shows the password (open)](an-at-sign-in-a-query-shows-the-password.md)
+- [A successor that `42474383` made still opens at 0 without its file (open)](an-earlier-successor-has-no-digest.md)
+- [An idle ledger's archive grows in memory (open)](an-idle-archive-grows.md)
+- [A standby agent of `42474383` cannot take over from a new one (open)](an-old-standby-cannot-take-over.md)
+- [An outage left a gap for good, while two other copies had the records](an-outage-left-a-gap-for-good.md)
+- [A credit that the books lacked was listed and posted as delivered](an-unposted-credit-was-called-delivered.md)
+- [During an upgrade no statement worked, and afterwards no saved cursor](an-upgrade-voided-cursors-and-statements.md)
+- [Damage to an archive gave a complete statement that lacked payments](archive-damage-hid-payments.md)
+- [A power cut, a failed sync or an early kill lost an archive](archive-lost-in-a-power-cut.md)
+- [Credits could not be spent on a cloned server](credits-were-unspendable-on-a-clone.md)
+- [Behind a plain reverse proxy, a statement that was cut short looked whole](cut-download-looked-whole.md)
+- [One damaged bit in an agent's journal voided the later steps, unnoticed](damage-in-the-journal-went-unnoticed.md)
+- [The agent's dead sessions locked it out of its database](dead-sessions-locked-the-agent-out.md)
+- [Segments that are deleted under a running agent look pruned (open)](deleted-segments-look-pruned.md)
+- [A ledger that had stalled executed an order that had expired meanwhile](expired-order-after-a-stall.md)
+- [The explorer denied payments, showed old figures, and paid twice](explorer-denied-payments-and-showed-old-figures.md)
+- [With under 2 GiB free, a network archived nothing, and no command said so](health-knew-no-archive.md)
+- [`health` missed the sends that queued in a database](health-missed-sends-that-queued.md)
+- [Idle lanes kept their shares of a step](idle-lanes-kept-their-shares.md)
+- [A mistyped filter gave the whole ledger, and `london/7` an empty statement](mistyped-filter-gave-the-whole-ledger.md)
+- [After a succession, `backup` failed or called nothing verified](no-backup-after-a-succession.md)
+- [One id for two payments](one-id-for-two-payments.md)
+- [Payments skipped the owner's check, and its trigger saw a wrong total](payments-skipped-the-owners-check.md)
+- [Behind a plain reverse proxy, anybody read a private ledger's statement](private-ledger-behind-a-proxy.md)
+- [A proof lacked an outcome that its destination had given](proof-lacked-a-known-outcome.md)
+- [`journal` named a step that a standby's backup lacks](pruning-advice-for-a-standbys-backup.md)
+- [After a change of keys, Python called true proofs false](python-called-true-proofs-false-after-new-keys.md)
+- [Python said "not yet" for an applied payment when its gateway hung](python-said-not-yet-for-a-silent-gateway.md)
+- [Python took a receipt whose own block had reopened its numbers](python-took-a-receipt-that-its-own-block-reopened.md)
+- [Requests to a chain's node have no `User-Agent` (open)](requests-to-a-chain-have-no-user-agent.md)
+- [A common reader of the stream lost receipts when it reconnected](standard-reader-lost-receipts.md)
+- [While a destination was down, an unlisted key's `status` was answered](stranger-was-answered-during-an-outage.md)
+- [The harness cannot play or judge a real loss of power (open)](the-harness-cannot-judge-a-loss-of-power.md)
+- [`upgrade` waited for a database that had exited](upgrade-waits-for-a-database.md)
+- [A gone ledger that did not leave waits for removed validators (open)](a-gone-ledger-waits-for-removed-validators.md)
+- [One lowered share of disk deadlocks two honest ledgers (open)](one-lowered-share-deadlocks-two-ledgers.md)
