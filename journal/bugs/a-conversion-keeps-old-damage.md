@@ -6,6 +6,6 @@
 
 **Cause.** The old library cuts its journal off in silence, and the conversion copies the runs of outcomes unchecked.
 
-**Fix to try.** Check that each row is under a run, and make gaps of the rest.
+**Fix to try.** Derive the positions from the rows, and make gaps that can be filled without the lost runs of sends. Refusing the store would take away all its other proofs, and an ordinary gap of outcomes needs those runs, so neither was built.
 
 **Test.** None is in the project.

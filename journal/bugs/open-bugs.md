@@ -1,6 +1,6 @@
 # Every known bug, and its state
 
-This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 215 rows, 72 are fixed, 36 open, 102 not reached and 5 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
+This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 218 rows, 72 are fixed, 40 open, 101 not reached and 5 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
 
 | state | means |
 | --- | --- |
@@ -92,7 +92,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | fix-a-1 | A webhook with `account = "frankfurt/2"` drops every credit. | fixed | [Entry](mistyped-filter-gave-the-whole-ledger.md) | `answers/misread_filters.py` |
 | fix-a-3, fix-a-4 | An archive does not start on a full disk, and its repair fills one. | fixed | [Entry](an-archives-repair-needed-room.md) | `archive/full_disk.py` |
 | fix-a-5 | Large downloads cut each other off. | fixed | [Entry](cut-download-looked-whole.md) | `http/download.rs` |
-| fix-a-7 | The conversion of a damaged archive keeps its loss, unannounced. | **not reached** | [Entry](a-conversion-keeps-old-damage.md) | none |
+| fix-a-7 | The conversion of a damaged archive keeps its loss, unannounced. | **open** | [Entry](a-conversion-keeps-old-damage.md). Two fixes were rejected on paper. | none |
 | fix-a-8 | An idle ledger's archive grows in memory. | **not reached** | [Entry](an-idle-archive-grows.md) | none |
 | fix-b-1 | An owner cannot close an account that keeps sending. | **not reached** | [Entry](a-busy-account-cannot-be-closed.md) | none |
 | fix-b-2 | After an agent's restart, `health` misses a late lane. | **not reached** | [Entry](a-restart-hides-a-late-lane.md) | none |
@@ -220,6 +220,9 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | none | A decision of a fork's abandoned branch halts its ledger. | **open** | [Seven fixes were weighed](abandoned-decision-halts.md). | expected to fail: `a_decision_of_the_abandoned_branch_does_not_halt_a_recovered_ledger`, `an_abandoned_disk_that_answers_a_starting_replica_does_not_halt_a_recovered_ledger` |
 | none | Python's `follow` stops at a number that a recovery has passed over. | **open** | [Its error is now true](../reviews/review-gateway-layers-and-stalls.md). | none |
 | none | The archive of a database that has pruned everything can stop at a recovery. | **not reached** | [Decision](../decisions/an-archive-and-a-fork.md) | none |
+| none | An archive of `42474383` that a power cut has already stopped cannot be converted. | **open** | [Entry](archive-lost-in-a-power-cut.md). Its library does not open it. | none |
+| none | An archive answers nothing while it repairs its store. | **open** | [Decision](../decisions/archive-store.md). A repair under running readers was rejected. | none |
+| none | After a change of keys, Python's `wait` cannot tell a pruned payment's outcome. | **open** | [Entry](python-called-true-proofs-false-after-new-keys.md). Only retired keys' signatures are left. | none |
 | none | Large sends on 100 lanes outgrow a connector's socket. | fixed | [Entry](idle-lanes-kept-their-shares.md) | `spare_shares.rs` |
 | none | An old copy of every file of an agent, with a false word, passes for a move. | impossible | [It has the bytes of a move](../decisions/moving-an-agent.md). | `moves/stale_copies.py` has the copies that are refused |
 | none | The bench restarts no standby after a failover, and its audit knows no successor's balances. | **not reached** | [Measurement](../measurements/what-limits-banks.md) | none |
