@@ -6,6 +6,8 @@
 
 **Fix.** One guard compares every query with the route's parameters in the OpenAPI document, and refuses bytes that are not UTF-8. Bodies refuse unknown fields. `account_text.rs` reads an account for the routes, the commands and webhooks, and Python and the explorer pass their text on to it. Where two readings are possible, as for `1/2027` on a database that is ledger 1, it refuses. Python raises at once for 413, 414 and 431.
 
+A mistyped ledger, as in `lodnon/7`, is refused where the network file lists every name. On a database or a ledger that joined it may be an address, and is searched for as one.
+
 A payment's recipient is still sent as it was typed, as it is in SQL. A wrong one is refused and refunded, whereas a guess would move money.
 
 **Cost.** A caller that adds a parameter of its own, such as one against caching, gets 400. A database's address that begins with a ledger's name and a slash needs its own ledger in front.

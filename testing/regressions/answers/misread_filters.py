@@ -30,6 +30,7 @@ REFUSED = [
     ("frankfurt", "frankfurt/", "empty"),
     ("frankfurt", "0x", "empty"),
     ("frankfurt", "london/7", "another ledger"),
+    ("frankfurt", "frnakfurt/7", "no ledger"),
     ("frankfurt", "x" * 65, "at most 64"),
     ("new-york", "2/7", "may be an address"),
     ("new-york", "7 ", "space"),

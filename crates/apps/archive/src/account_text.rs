@@ -38,6 +38,9 @@ pub enum AccountError {
         /// The ledger that is asked.
         ledger: String,
     },
+    /// It begins with no known ledger, and is none of the names that its ledger has.
+    #[error("{0:?} begins with no ledger of this network, and no account has that name")]
+    NoLedger(String),
     /// It is padded, on a ledger where that may be another account.
     #[error("the address {0:?} begins or ends with a space: remove that, or write 0x{hex} for these very bytes", hex = hex::encode(.0))]
     Padded(String),
@@ -73,11 +76,15 @@ pub fn read_account_on(
     // A bank's own account numbers can look like 1/2027.
     let may_be_address =
         kind_of(network, ledger) == LedgerKind::Connector && prefix.parse::<u16>().is_ok();
+    let lists_all_names = register.is_reference(ledger) && !network.has_joined(ledger);
     let (given, name) = (text.into(), register.ledger_name(ledger));
     match (register.find_ledger(prefix).map(|it| it == ledger), may_be_address) {
         (Some(true), false) => read_address(network, ledger, address),
         (Some(true), true) => Err(AccountError::Ambiguous { text: given, ledger: name }),
         (Some(false), false) => Err(AccountError::OtherLedger { text: given, ledger: name }),
+        (None, _) if lists_all_names => {
+            listed(network, ledger, text.trim()).ok_or(AccountError::NoLedger(given))
+        }
         (Some(false), true) | (None, _) => read_address(network, ledger, text),
     }
 }
