@@ -17,7 +17,7 @@ Five bugs came from trusting fjall's recovery: [four of power and syncs](../bugs
 ## Details that were decided
 
 - **The open segment has a second file.** Until a flush, the index has those commits only in memory. Flushing every few seconds would leave thousands of tiny tables a day. The second file is not synced, since it serves after damage and not after a cut.
-- **An idle ledger's cursor is not logged.** It moves twice a second, which would be about 170 MB a day at 1 kB a header. It and the webhooks' progress go into one small file that is overwritten, and join the next commit.
+- **An idle ledger's cursor is not logged.** It moves twice a second, which would be about 170 MB a day at 1 kB a header. It and the webhooks' progress go into one small file that is overwritten, and join the next commit. They count towards a segment's size: at first they did not, and a second reading saw an idle archive's memory grow by 100 KiB a minute.
 - **The first segments double in size,** from 64 KiB to 32 MiB. With 32 MiB from the start, the test of power cuts waited 45 s for each flush, and a small archive would never have run that code.
 - **No filters, and partitioned indexes.** After a restart, a table's filter of 1 MB fitted no shard of the cache, and was loaded again for each row (the check of limits' limits-2).
 - **A repair happens at a start.** Replacing the index under running readers would need every caller to wait and retry. The cost is an outage that grows with the archive.

@@ -58,7 +58,8 @@ class CutArchive:
         return hit
 
     def cut(self, rng):
+        """One cut in four keeps everything, as a kill does."""
         self.process.kill()
         self.process.wait()
         self.disk.rule("", count=0)
-        self.disk.cut(keep=rng.choice([0, 0.5, 0.9]), ordered=False, rng=rng)
+        self.disk.cut(keep=rng.choice([0, 0.5, 0.9, 1]), ordered=False, rng=rng)

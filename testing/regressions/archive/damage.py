@@ -12,14 +12,14 @@ from fixture import Network, expect, folder, main, need, say, until, within
 from statements import statement
 from tidewater import Notice
 
-NODE = "archive/0"
+NODE, KEYS = "archive/0", ("items", "more", "next", "gaps")
 
 
 def answers(net):
-    """Each is a full page, for which the archive does not wait to catch up."""
+    """Each is a full page, with a row after it, so the archive does not wait to catch up."""
     questions = [("london", 4), ("london/1", 2), ("london", 2, "--reference", "INV-7")]
     pages = [net.json("statement", of, "--limit", *rest, check=False) for of, *rest in questions]
-    return [it.get("items") for it in pages]
+    return [[it[key] for key in KEYS] if "items" in it else None for it in pages]
 
 
 def fill(net):
@@ -48,7 +48,10 @@ def check():
     net = Network.local("reference,reference", "--archives=true", replicas=1)
     fill(net)
     wanted, store, twin = answers(net), net.data(NODE) / "store", folder() / "twin"
-    need([len(it) for it in wanted] == [4, 2, 2], f"the archive has {wanted}")
+    need(
+        [(len(it[0]), it[1]) for it in wanted] == [(4, True), (2, True), (2, True)],
+        f"the archive has {wanted}",
+    )
     net.stop(NODE)
     config = net.config(NODE)
     config.write_text(f"min_free_bytes = {2**62}\n{config.read_text()}")
@@ -59,7 +62,7 @@ def check():
         shutil.copytree(twin, store)
         (store / name).unlink() if number % 3 == 2 else zero_a_block(store / name)
         net.start(NODE)
-        found = within(120, lambda: all(it := answers(net)) and it)
+        found = within(120, lambda: None not in (it := answers(net)) and it)
         expect(found == wanted, f"after harm to {name} it has {found}: {net.log(NODE)[-2000:]}")
         net.stop(NODE)
     say(len(names), "files were harmed")

@@ -57,7 +57,9 @@ impl StoreError {
 /// Whether a read has failed because of what the disk holds, or no longer holds.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     match Errno::from_io_error(error) {
-        Some(errno) => [Errno::NOENT, Errno::IO, Errno::INVAL, Errno::UCLEAN].contains(&errno),
+        Some(errno) => {
+            [Errno::NOENT, Errno::IO, Errno::INVAL, Errno::UCLEAN, Errno::BADMSG].contains(&errno)
+        }
         None => error.kind() != ErrorKind::OutOfMemory,
     }
 }

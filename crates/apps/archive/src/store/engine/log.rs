@@ -126,7 +126,7 @@ pub struct Log {
     store: PathBuf,
     files: [File; 2],
     end: Place,
-    /// The bytes of the segment's commits before compression, and how many close it.
+    /// The bytes of the segment's changes, unsynced ones too, and how many close it.
     bytes: usize,
     segment_bytes: usize,
     unsynced_file: File,
@@ -174,6 +174,8 @@ impl Log {
         for (space, key, value) in batch.changes() {
             self.unsynced.insert((space, key.into()), value.map(Vec::from));
         }
+        // The index keeps each value that a key has had, until a flush.
+        self.bytes += batch.as_bytes().len();
         let frame = self.end.frame(self.unsynced_batch().as_bytes());
         let written = self.unsynced_file.write_all_at(&frame, 0);
         written.map_err(|error| StoreError::File(self.store.join(UNSYNCED), error))
@@ -184,6 +186,9 @@ impl Log {
         // The first segments double in size, so that a small archive is flushed and scrubbed too.
         if self.bytes < self.segment_bytes.min(32 << 10 << self.end.segment.min(10)) {
             return Ok(None);
+        }
+        if !self.unsynced.is_empty() {
+            self.append(&Batch::default())?;
         }
         self.append_frame(&[])?;
         let (closed, next) = (self.end.segment, Segment::empty(self.end.segment + 1));

@@ -88,16 +88,7 @@ impl Engine {
 
     /// Makes all of `batch` durable, and then visible.
     pub fn commit(&self, batch: &Batch) -> Result<(), StoreError> {
-        self.write(|log| {
-            log.append(batch)?;
-            self.index.apply(batch);
-            if let Some(closed) = log.close_if_full()? {
-                self.index.seal();
-                // The thread has ended only if it has raised the alarm.
-                _ = self.flushes.send(closed);
-            }
-            Ok(())
-        })
+        self.write(batch, Log::append)
     }
 
     /// Commits and empties `batch` once it has a few MiB. It is for a copy, which need not be atomic.
@@ -108,7 +99,7 @@ impl Engine {
     /// Makes `batch` visible without a sync. It outlasts the process, but the machine's crash or damage
     /// may undo it until the next [commit](Self::commit). It suits a few keys that are set again and again.
     pub fn commit_unsynced(&self, batch: &Batch) -> Result<(), StoreError> {
-        self.write(|log| log.note(batch).map(|()| self.index.apply(batch)))
+        self.write(batch, Log::note)
     }
 
     /// Waits until a write, a read or the scrub has failed.
@@ -118,11 +109,19 @@ impl Engine {
 
     fn write(
         &self,
-        write: impl FnOnce(&mut Log) -> Result<(), StoreError>,
+        batch: &Batch,
+        record: fn(&mut Log, &Batch) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let mut log = self.log.lock();
         self.alarm.check()?;
-        write(&mut log).map_err(|it| self.alarm.raise(it))
+        record(&mut log, batch).map_err(|it| self.alarm.raise(it))?;
+        self.index.apply(batch);
+        if let Some(closed) = log.close_if_full().map_err(|it| self.alarm.raise(it))? {
+            self.index.seal();
+            // The thread has ended only if it has raised the alarm.
+            _ = self.flushes.send(closed);
+        }
+        Ok(())
     }
 }
 

@@ -194,6 +194,21 @@ fn unsynced_changes_outlast_the_process_do_not_grow_the_log_and_join_the_next_co
 }
 
 #[test]
+fn unsynced_changes_alone_are_flushed_out_of_memory_and_reach_the_log_first() {
+    let data = TempDir::new().unwrap();
+    let engine = folder(data.path()).open().unwrap();
+    for value in 0..20 {
+        let mut batch = Batch::default();
+        batch.insert(Space::Records, "cursor", [value; 2000]);
+        engine.commit_unsynced(&batch).unwrap();
+    }
+    drop(engine);
+    assert_eq!(folder(data.path()).open().unwrap().index.flushed(), 2);
+    fs::remove_dir_all(data.path().join("store/index")).unwrap();
+    assert!(scrubbed(data.path()).unwrap().into_values().eq([vec![19; 2000]]));
+}
+
+#[test]
 fn a_snapshot_does_not_change_while_commits_are_flushed_and_compacted() {
     let (data, mut expected) = filled();
     let engine = folder(data.path()).open().unwrap();
