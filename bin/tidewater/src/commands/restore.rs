@@ -130,10 +130,16 @@ fn restore(
 }
 
 fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
-    let Restored { replicas, current, needed, nothing_lost, .. } = restored;
+    let Restored { replicas, current, needed, nothing_lost, may_be_given_up, .. } = restored;
     let (name, count) = (names::ledger(ledger), current.len());
     let verdict = if *nothing_lost {
         format!("Ledger {name} has lost nothing. Current stores: {count}, of {needed} needed.")
+    } else if *may_be_given_up {
+        format!(
+            "Cannot tell whether ledger {name} has lost blocks: its keys were restored, so nothing \
+             shows that these stores or mirrors were the last in use. If they were, it goes on by itself. \
+             Do not start it from a mirror that was given up."
+        )
     } else if count >= *needed {
         format!(
             "Cannot tell whether ledger {name} has lost blocks: a copy has final blocks that its \

@@ -76,6 +76,9 @@ pub struct Restored {
     pub needed: usize,
     /// Whether they show it. Otherwise nobody here can tell.
     pub nothing_lost: bool,
+    /// Whether they would, but a replica's key has lost its record of the folders that were used last. A
+    /// mirror that was given up then looks current.
+    pub may_be_given_up: bool,
     /// How many ledgers the network had at the newest copy's newest block.
     #[serde(skip)]
     pub ledger_count: usize,
@@ -147,7 +150,11 @@ impl LedgerCopies {
             };
             replicas.push(RestoredReplica { replica: held.index, newest, change });
         }
-        Ok(Restored { replicas, current, needed, nothing_lost, ledger_count })
+        let is_unrecorded = |it: &&Local| it.held.is_current && !store_seal::was_ever_sealed(&it.config.key);
+        let recorded = current.len() - locals.iter().filter(is_unrecorded).count();
+        let may_be_given_up = nothing_lost && recorded < needed;
+        let nothing_lost = nothing_lost && !may_be_given_up;
+        Ok(Restored { replicas, current, needed, nothing_lost, may_be_given_up, ledger_count })
     }
 
     fn inspect<'a>(
