@@ -11,6 +11,7 @@ use tidewater_host::{UNFINISHED_RESTORE, is_part_of_restore};
 use tidewater_ledger_state::{Block, Item, LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
+use tidewater_net::durable_file::seal;
 use tidewater_protocol::{CommitteeChange, Height, Submission, Versioned};
 
 use crate::config::Config;
@@ -46,6 +47,12 @@ pub enum UpgradeError {
     UnreadableBlock(tidewater_ledger_store::Error),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]
     NoAdmission(PathBuf),
+    #[error(
+        "the folder of {} is read-only, so this release would treat the data as a copy at every start. \
+         Make that folder writable",
+        .0.display()
+    )]
+    ReadOnlyKeys(PathBuf),
 }
 
 /// A stopped replica whose data has passed the check. Its folders stay locked.
@@ -81,6 +88,9 @@ impl Config {
         }
         if checked.stores.is_empty() {
             return Ok(checked);
+        }
+        if seal::is_read_only(&self.key) {
+            return Err(UpgradeError::ReadOnlyKeys(self.key.clone()));
         }
         let network = Network::load(&self.network).map_err(FatalError::from)?;
         if network.has_joined(self.ledger) && !self.admission_file().exists() {
