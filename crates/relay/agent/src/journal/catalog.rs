@@ -169,6 +169,10 @@ pub fn segment_path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number:010}.{EXTENSION}"))
 }
 
+pub fn is_empty(folder: &Path) -> io::Result<bool> {
+    numbers(folder).map(|it| it.is_empty())
+}
+
 /// The numbers of the segments in `folder`, in ascending order.
 fn numbers(folder: &Path) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();

@@ -113,10 +113,14 @@ impl Frames {
 /// Makes `takes` allow the sends that its step took, since the frame that named its lanes may be lost. No
 /// header depends on the other lanes.
 fn widen(takes: &mut Takes, result: &StepResult) {
-    let mut taken = BTreeMap::<&String, usize>::new();
-    result.sends.iter().for_each(|it| *taken.entry(&it.destination).or_default() += it.data.len());
-    for (name, bytes) in taken {
-        let shares = bytes / (takes.max_bytes as usize).max(1) + 1;
+    let mut taken = BTreeMap::<&String, (usize, usize)>::new();
+    for send in &result.sends {
+        let (count, bytes) = taken.entry(&send.destination).or_default();
+        (*count, *bytes) = (*count + 1, *bytes + send.data.len());
+    }
+    for (name, (count, bytes)) in taken {
+        let by_bytes = bytes / (takes.max_bytes as usize).max(1) + 1;
+        let shares = by_bytes.max(count.div_ceil((takes.max_sends as usize).max(1)));
         let listed = takes.destinations.iter().filter(|it| *it == name).count();
         takes.destinations.extend((listed..shares).map(|_| name.clone()));
     }

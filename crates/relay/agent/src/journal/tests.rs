@@ -3,11 +3,11 @@ use std::ops::Range;
 use std::path::Path;
 
 use prost::Message;
-use tidewater_connector::api::StepResult;
+use tidewater_connector::api::{Outgoing, StepResult};
 use tidewater_protocol::{Digest, Encode, LedgerId};
 
 use super::*;
-use crate::sends::Takes;
+use crate::sends::{SendQueues, Takes};
 use crate::state::{StepFlags, StepInput};
 
 /// An idle step of a ledger with 127 lanes, in the history with this name.
@@ -211,6 +211,7 @@ fn no_step_goes_to_a_segment_that_was_deleted_under_its_writer() {
     fs::remove_file(catalog::segment_path(folder.path(), 0)).unwrap();
     writer.append(&[entry("a", 2)]).unwrap();
     assert_eq!(intact_steps(folder.path()), [2]);
+    assert!(summary(folder.path(), 0, None).gaps.into_iter().eq(std::iter::once(1..2)));
 }
 
 #[test]
@@ -227,4 +228,29 @@ fn a_journal_that_began_late_has_a_gap_until_the_owner_names_a_backup() {
         assert!(gaps.into_iter().eq(std::iter::once(1..600)));
     }
     assert_eq!(inspect_journal(&config, Some(603)).unwrap().1.gaps, []);
+}
+
+#[test]
+fn a_step_whose_lanes_were_named_by_a_damaged_one_still_allows_its_sends() {
+    let folder = tempfile::tempdir().unwrap();
+    let send = |id| Outgoing { id, destination: "ledger-5".into(), ..Outgoing::default() };
+    let result = StepResult { step: 2, sends: (0..20).map(send).collect(), refusals: Vec::new() };
+    let busy = Entry { result: result.encode_to_vec().into(), ..entry("a", 2) };
+    journal(folder.path()).lock().unwrap().append(&[entry("a", 1), busy]).unwrap();
+    let path = catalog::segment_path(folder.path(), 0);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[500] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let read = Catalog::read(folder.path()).unwrap().segments[0].entries().unwrap().next().unwrap();
+    assert_eq!(read.step, 2);
+    assert_eq!(SendQueues::default().check(&read.input.takes, &result.sends), Ok(()));
+}
+
+#[test]
+fn a_replay_leaves_no_lock_file_of_its_own_user() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(lock_lease(folder.path()).unwrap().is_none());
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    let _agent = journal(folder.path()).lock_lease().unwrap();
+    assert!(matches!(lock_lease(folder.path()), Err(AgentError::JournalInUse(_))));
 }

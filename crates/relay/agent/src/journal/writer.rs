@@ -13,13 +13,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tidewater_net::durable_file;
 use tidewater_protocol::Digest;
 
-use super::catalog::{Catalog, segment_path};
+use super::catalog::{Catalog, is_empty, segment_path};
 use super::frames::Frame;
 use super::segment::{Encoder, Entry, Head};
 use crate::AgentError;
 
 /// A segment takes no further step once it has this many bytes.
 const SEGMENT_BYTES: u64 = 16 << 20;
+const LEASE_LOCK: &str = "lease-lock";
 
 /// A journal's newest step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,8 +71,9 @@ pub fn lock(folder: &Path) -> Result<File, AgentError> {
 
 /// Takes the lock under which an agent looks at the journal's [`lock`] and then takes the store's lease. A
 /// replay waits for it once, so that no agent which looked earlier takes the lease from it.
-pub fn lock_lease(folder: &Path) -> Result<File, AgentError> {
-    try_lock(folder, "lease-lock")
+/// Only an agent makes the file, since a replay may run as another user.
+pub fn lock_lease(folder: &Path) -> Result<Option<File>, AgentError> {
+    folder.join(LEASE_LOCK).exists().then(|| try_lock(folder, LEASE_LOCK)).transpose()
 }
 
 fn try_lock(folder: &Path, name: &str) -> Result<File, AgentError> {
@@ -99,7 +101,7 @@ impl Journal {
 
     /// See [`lock_lease`]. Like [`Self::read_tip`], it creates no folder.
     pub fn lock_lease(&self) -> Result<Option<File>, AgentError> {
-        self.folder.exists().then(|| lock_lease(&self.folder)).transpose()
+        self.folder.exists().then(|| try_lock(&self.folder, LEASE_LOCK)).transpose()
     }
 
     /// Takes the lock, and finds the journal's end.
@@ -163,6 +165,10 @@ impl Journal {
         }
         // The new head says where the previous segment ends, which must be true after a power cut.
         self.sync()?;
+        // A journal whose every segment was deleted begins anew, or it would look pruned.
+        if is_empty(&self.folder)? {
+            (self.newest, self.next_number) = (None, 0);
+        }
         let previous = self.newest.as_ref().map(|it| (it.number, it.tip.step + 1));
         let head =
             Head { ledger: self.ledger, first: entry.step, time_ms: entry.input.time_ms, previous };

@@ -111,10 +111,10 @@ async fn lock_out_the_agent(config: &Config) -> Result<File, AgentError> {
 }
 
 /// Returns a lock, unless another process holds it for all of this time.
-async fn await_lock(
-    lock: impl Fn() -> Result<File, AgentError>,
+async fn await_lock<T>(
+    lock: impl Fn() -> Result<T, AgentError>,
     patience: Duration,
-) -> Result<Option<File>, AgentError> {
+) -> Result<Option<T>, AgentError> {
     let deadline = Instant::now() + patience;
     while Instant::now() < deadline {
         match lock() {
