@@ -9,4 +9,4 @@
 **Fix.** An agent has that proof too: its journal ends at its mark, and no other agent came after it. [The decision](../decisions/moving-an-agent.md) says why it still needs the word, and what that costs.
 A word that was left beside an active agent is now removed within five seconds, so that it cannot confirm a later copy.
 
-**Tests.** `testing/regressions/moves/whole_network.py`. `stale_copies.py` beside it has three copies that are still refused, even with the word. The simulation plays moves, and catches the planted bugs `cannot-move` and `moves-without-its-mark`.
+**Tests.** `testing/regressions/moves/whole_network.py`, and `beside_a_dead_ledger.py` for what the first fix left. `stale_copies.py` beside it has three copies that are still refused, even with the word. The simulation plays moves, and catches the planted bugs `cannot-move` and `moves-without-its-mark`.

@@ -15,7 +15,7 @@ The proof is that the journal ends at the mark or one step after it, that `last_
 
 We began with the second option, and gave it up over backups. A replica's marks lie with its keys, apart from its data. An agent's lie beside its journal, which an owner may well copy, and a replay brings any older backup to exactly the end of that copy. So the bytes of a move are easy to make by accident.
 
-A confirmed move passes the restore check without `skip_validator_checks` and without a fork's excuse, so every other ledger must answer. `permit_word` is unchanged. `Findings::is_current` now makes this decision for replicas, agents and the simulation, which each had their own composition.
+A confirmed move needs a quorum of validators that name no later header, and every other ledger's answer. At first no setting could waive that. A move beside a dead ledger then still ended every database, since the mark of a gone ledger needs its peers to run. So `skip_validator_checks` now excuses a silent ledger, and nothing else: no missing quorum, later vote or certificate. `permit_word` is unchanged. `Findings::is_current` now makes this decision for replicas, agents and the simulation, which each had their own composition.
 
 **What is left.** An old copy of every file of an agent, a false word, and validators that have lost their logs or are as old: then blocks that no other ledger has seen are lost. That was barred before, together with every true move. The simulation's backups used to have their own marks, and now count as rollbacks if they do.
 

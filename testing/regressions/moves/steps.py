@@ -35,5 +35,9 @@ def verdict(net):
     return need(within(120, find), net.run("health", check=False).text)
 
 
+def skip_checks(net, node):
+    net.config(node).write_text(f"skip_validator_checks = true\n{net.config(node).read_text()}")
+
+
 def give_word(net, files=FILES):
     (net.host / f"{files}.store-is-current").touch()

@@ -27,7 +27,7 @@ pub enum Ground {
 pub struct Findings {
     /// See [`Polls::check`].
     pub check: RestoreCheck,
-    /// Whether that check would pass if neither silence nor a fork were excused.
+    /// Whether that check would pass if nothing were excused but a silent ledger, by the operator.
     pub permits_move: bool,
     /// See [`Polls::permit_word`].
     pub permits_word: bool,
@@ -41,7 +41,12 @@ impl Findings {
         let strict = Polls { waives_silence: false, is_forked: false, ..polls.clone() };
         Self {
             check: polls.check(era, &has),
-            permits_move: matches!(strict.check(era, &has), RestoreCheck::Current),
+            permits_move: match strict.check(era, &has) {
+                RestoreCheck::Current => true,
+                // A dead ledger can be marked as gone only once this one runs, and has closed its lanes.
+                RestoreCheck::AwaitsLedgers(_) => polls.waives_silence,
+                RestoreCheck::Undecided | RestoreCheck::Lacks(_) => false,
+            },
             permits_word: polls.permit_word(era, &has),
             may_testify: polls.may_testify(era, &has),
         }
@@ -53,7 +58,7 @@ impl Findings {
         matches!(self.check, RestoreCheck::Current)
             && match ground {
                 Ground::OwnFiles => true,
-                // Validators that have moved too count as having lost their logs, so every ledger must answer.
+                // Validators that have moved too count as having lost their logs, so the ledgers are asked too.
                 Ground::ConfirmedMove => self.permits_move,
                 // A false word must meet validators that could refute it.
                 Ground::Word => self.permits_word,
@@ -94,8 +99,8 @@ mod tests {
     }
 
     #[test]
-    fn no_setting_helps_a_move() {
-        assert_eq!(counted(5, &[LedgerId(1)], true), [true, false, false, false]);
+    fn the_setting_excuses_a_move_a_silent_ledger_and_never_a_later_vote() {
+        assert_eq!(counted(5, &[LedgerId(1)], true), [true, true, false, false]);
         assert_eq!(counted(6, &[], true), [true, false, false, false]);
     }
 }

@@ -118,6 +118,17 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
             !is_certified || disk.is_rolled_back && net.validators.have_forgotten(id),
             "ledger {id} goes on without a certified block"
         );
+        // A false word about a copy with its own mark must still meet every other ledger.
+        let has_applied_more = |other: LedgerId| {
+            let sent = ledger.host().header().lane_head(other).size;
+            let applied = net[other].host().header();
+            applied.adopted[id.index()] == era && applied.cursor(id) > sent
+        };
+        ensure!(
+            ground != Ground::ConfirmedMove
+                || !LEDGERS.into_iter().any(|it| it != id && has_applied_more(it)),
+            "ledger {id} passes for moved, and lacks a message that another ledger has applied"
+        );
         net.note("forks beyond the fault model", (id, first));
         net.has_forked = true;
         return Ok(());
