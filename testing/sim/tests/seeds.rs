@@ -136,6 +136,7 @@ fn restores_of_both_kinds_of_ledger_create_no_money_lose_none_and_change_no_answ
         "successors of a database",
         "successors of a reference ledger",
         "entries of a succession",
+        "exact second successions",
         "sends that a succession returned",
         "claims that a succession had paid back",
         "claims that a succession had dismissed",

@@ -1,6 +1,7 @@
 //! The restore scenario. Three ledgers pay and call each other, while their stores, journals and mirrors
 //! are lost or rolled back, also during a replay. Their owners do the steps of the runbooks in any order,
-//! and their governors order and adopt recoveries. At the end, a ledger that is still refused may be succeeded.
+//! and their governors order and adopt recoveries. At the end, a ledger that is still refused may be succeeded,
+//! and then one of its peers.
 //!
 //! A ledger is the reference ledger's state machine, or the agent's over a model of a `database`. The
 //! product's own rules replay a journal and decide whether a ledger may sign. A seed picks one action
@@ -24,6 +25,7 @@ mod owner;
 mod payments;
 mod recoveries;
 mod relayer;
+mod second_succession;
 mod succession;
 mod validators;
 
@@ -123,7 +125,9 @@ fn settle(net: &mut Network, payments: &mut Payments, may_end: bool) -> Result<(
     }
     come_to_rest(net, payments)?;
     let successor = ended.map(|it| succession::succeed(net, it)).transpose()?;
-    payments.check_balances(net, successor.as_ref())
+    payments.check_balances(net, successor.as_ref())?;
+    let Some(first) = successor else { return Ok(()) };
+    payments.check_successors(&first, &second_succession::succeed_a_peer(net, &first)?)
 }
 
 /// Has the ledgers that run do all that is due.

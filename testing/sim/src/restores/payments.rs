@@ -169,6 +169,24 @@ impl Payments {
         Ok(())
     }
 
+    /// Checks the payments between two ledgers that were succeeded in turn, unless the second admits a gap.
+    pub fn check_successors(&self, first: &Successor, second: &Successor) -> Result<()> {
+        let is_between = |it: &Payer| {
+            let lane = Lane { source: first.ended, destination: second.ended };
+            [lane, lane.reverse()].contains(&it.lane) && !second.inexact.contains(&first.ended)
+        };
+        for (account, payer) in (0..).map(AccountId).zip(&self.payers).filter(|it| is_between(it.1))
+        {
+            let gains = [first, second].into_iter().flat_map(|it| {
+                [account, second_account(account)]
+                    .map(|own| it.gains.get(&own).copied().unwrap_or(0))
+            });
+            let sum: i128 = gains.sum();
+            ensure!(sum == 0, "account {account} and its payee have gained {sum}: {payer:?}");
+        }
+        Ok(())
+    }
+
     /// Checks every payment, in a network that is at rest. A `successor` stands for the ledger that has ended.
     pub fn check_balances(&self, net: &Network, successor: Option<&Successor>) -> Result<()> {
         let successor_of = |ledger: LedgerId| successor.filter(|it| it.ended == ledger);

@@ -28,6 +28,7 @@ pub struct Successor {
     pub unexplained: i128,
     /// The peers of whose payments the file admits that it may lack some.
     pub inexact: BTreeSet<LedgerId>,
+    pub file: Succession,
 }
 
 /// What one peer has done since it closed its lanes.
@@ -70,7 +71,7 @@ pub fn succeed(net: &mut Network, ended: LedgerId) -> Result<Successor> {
     let entries = file.lanes.iter().map(|it| it.entries.len() as u64).sum();
     net.counters.add("entries of a succession", entries);
     net.counters.add("sends that a succession returned", file.returned.len() as u64);
-    open(net, ended, &file, &closings)
+    open(net, ended, *file, &closings)
 }
 
 fn mark_gone(net: &mut Network, peer: LedgerId, ended: LedgerId) -> Result<()> {
@@ -114,7 +115,8 @@ fn plan(net: &Network, ended: LedgerId, closings: &BTreeMap<LedgerId, Closing>) 
         let next_claim = host.limits().inbound(ended).context("no lane")?.claims().page(0).next;
         let events = [&[ClaimEvent::Listed(closing.listed..end.sent)][..], &closing.paid].concat();
         let paid_back = paid_back(&end, &events, next_claim);
-        let applied = applied_payments(net, Lane { source: ended, destination: id }, closing)?;
+        let applied =
+            applied_payments(net, Lane { source: ended, destination: id }, closing.pruned)?;
         let awaits_page = host.relay_state().awaited_pages().count() > 0;
         peers.insert(
             id,
@@ -128,7 +130,7 @@ fn plan(net: &Network, ended: LedgerId, closings: &BTreeMap<LedgerId, Closing>) 
 }
 
 /// The end that the store of `own` has of its lanes with `other`.
-fn lane_end(own: &Ledger, other: &Ledger) -> LaneEnd {
+pub fn lane_end(own: &Ledger, other: &Ledger) -> LaneEnd {
     let mut end = LaneEnd::in_host(own.host(), other.id());
     let first = end.first_needed(&LaneEnd::in_host(other.host(), own.id()));
     let batches = own.chain.iter().flat_map(|it| &it.sent);
@@ -139,11 +141,11 @@ fn lane_end(own: &Ledger, other: &Ledger) -> LaneEnd {
 }
 
 /// The payments beyond the copy's last outcome that the kept blocks of the lane's destination have applied.
-fn applied_payments(net: &Network, lane: Lane, closing: &Closing) -> Result<AppliedPayments> {
+pub fn applied_payments(net: &Network, lane: Lane, pruned: usize) -> Result<AppliedPayments> {
     let known = LaneEnd::in_host(net[lane.source].host(), lane.destination).outcomes.decided;
     let (mut applied, committees) =
         (AppliedPayments::default(), std::slice::from_ref(&net.keys.genesis.committee));
-    for block in &net[lane.destination].chain[closing.pruned..] {
+    for block in &net[lane.destination].chain[pruned..] {
         let events = block.applied.iter().filter(|it| it.source == lane.source);
         for event in events.filter(|it| it.sequences.end > known) {
             let is_certified = applied.add(lane, event, &block.deliveries, committees);
@@ -153,7 +155,7 @@ fn applied_payments(net: &Network, lane: Lane, closing: &Closing) -> Result<Appl
     Ok(applied)
 }
 
-fn books(net: &Network, copy: &Ledger) -> Result<succession::Books> {
+pub fn books(net: &Network, copy: &Ledger) -> Result<succession::Books> {
     let asset = net.keys.genesis.register.asset_name(AssetId(0));
     let account = |number: AccountId, balance: i128| Account {
         address: number.into(),
@@ -193,13 +195,12 @@ fn unsent(send: &Outgoing) -> Result<Unsent> {
     })
 }
 
-/// Reads the successor's `file`, and checks that it is vague only where the peers' records are.
-fn open(
+/// What `file` adds to each account of ledger `ended`, and what it leaves unexplained.
+pub fn gains(
     net: &Network,
     ended: LedgerId,
     file: &Succession,
-    closings: &BTreeMap<LedgerId, Closing>,
-) -> Result<Successor> {
+) -> Result<(BTreeMap<AccountId, i128>, i128)> {
     let (mut gains, mut unexplained) = (BTreeMap::<AccountId, i128>::new(), 0);
     let number = |address: &[u8]| AccountId::from_address(address).context("it is no number");
     for account in file.accounts.iter().flatten() {
@@ -215,7 +216,17 @@ fn open(
             _ => bail!("the peers have followed the advice, and yet there is {line:?}"),
         }
     }
-    let mut inexact = BTreeSet::new();
+    Ok((gains, unexplained))
+}
+
+/// Reads the successor's `file`, and checks that it is vague only where the peers' records are.
+fn open(
+    net: &Network,
+    ended: LedgerId,
+    file: Succession,
+    closings: &BTreeMap<LedgerId, Closing>,
+) -> Result<Successor> {
+    let ((gains, unexplained), mut inexact) = (gains(net, ended, &file)?, BTreeSet::new());
     for ((&peer, closing), lane) in closings.iter().zip(&file.lanes) {
         let [own, its] =
             [(ended, peer), (peer, ended)].map(|it| LaneEnd::in_host(net[it.0].host(), it.1).eras);
@@ -227,5 +238,5 @@ fn open(
             inexact.insert(peer);
         }
     }
-    Ok(Successor { ended, gains, unexplained, inexact })
+    Ok(Successor { ended, gains, unexplained, inexact, file })
 }

@@ -150,7 +150,8 @@ impl LedgerCopies {
             };
             replicas.push(RestoredReplica { replica: held.index, newest, change });
         }
-        let is_unrecorded = |it: &&Local| it.held.is_current && !store_seal::was_ever_sealed(&it.config.key);
+        let is_unrecorded =
+            |it: &&Local| it.held.is_current && !store_seal::was_ever_sealed(&it.config.key);
         let recorded = current.len() - locals.iter().filter(is_unrecorded).count();
         let may_be_given_up = nothing_lost && recorded < needed;
         let nothing_lost = nothing_lost && !may_be_given_up;
