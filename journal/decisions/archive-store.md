@@ -24,3 +24,21 @@ Five bugs came from trusting fjall's recovery: [four of power and syncs](../bugs
 - **Two damaged copies stop the archive,** and nothing is deleted. Salvaging from both was not built.
 
 A wrong guess: that the trees could keep large values apart, as before. The sweep of lost files found that the library then panics.
+
+## What was measured
+
+`store/cost.rs` wrote 20 million rows to a disk, once for each store, in the test build, on three cores of a machine that was busy with builds.
+
+| | `42474383` | this store |
+| --- | --- | --- |
+| writing, for each row | 26 µs | 30 µs |
+| on disk | 2,546 MiB | 3,135 MiB, of which the log is 626 |
+| opening it again | not measured | 1.1 s |
+| a search by reference: median, longest | 0.14 ms, 1.4 ms | 0.11 ms, 2.4 ms |
+| by account | 3.2 ms, 5.8 ms | 2.2 ms, 13 ms |
+| by time | 2.7 ms, 3.9 ms | 2.0 ms, 5.1 ms |
+
+The new store's searches came after a restart, and the old one's did not. The slow reads of limits-2 need 20 cores or more, so this does not show that they are gone. Nor were a repair's time, or the memory over ten minutes, measured.
+[In a network](../measurements/cost-of-the-safer-sends-and-archive.md) a message costs 8% more processor time and 57% more disk.
+
+Under load, 50 runs of the first `power_cuts.py` made 600 cuts at chosen calls and failed 100 syncs, and lost nothing. The open segment was then still rewritten by a rename. Since it is rewritten in place, 21 runs of today's script passed, with 126 such cuts and 21 failed syncs. A sweep of about 300 flipped bits in each file lost nothing either.
