@@ -6,15 +6,16 @@
 
 **Cause.** The example ledger checked the login once, at the start of the call, and let a sender without an account pass. The debit came after any number of waits.
 
-**Fix.** A sender without an account is refused. After the debit, the account's row is read `for share`, and its login and `closed` are checked on that version. A set whose account has changed hands is undone and made again, so that only that account's rows fail. `install` replaces each of the six functions that is as a release left it, and names the others.
+**Fix.** A sender without an account is refused. After the debit, the account's row is locked, and its login and `closed` are checked on that version. A set whose account has changed hands is undone and made again, so that only that account's rows fail. `install` replaces each of the six functions that is as a release left it, and names the others.
 
 | not chosen | why |
 | --- | --- |
 | Check the login in `debit` | The owner's own wrappers of `tidewater.pay` reach it too, under logins that have no account. |
 | Check again without a lock | An old snapshot passes, and so does a payment that commits after the owner's change. |
 | Lock `for share` in the first check | Payers who queue for an account's totals would all hold it. PostgreSQL lets new sharers pass a waiting update, so the owner could never close a busy account. |
-| Lock `for no key update` in the first check | An account's notices, repeats and other assets would wait for each other's commits. |
+| Lock `for share` after the debit | Built first, on the guess that the lock of the totals leaves gaps. [It does not](an-owner-could-not-close-a-busy-account.md). |
+| Lock `for no key update` | An account's notices, repeats and other assets would wait for each other's commits, and sets could deadlock. |
 
-**Cost.** A payment reads its account twice more, and locks it. The owner's change of an account waits for the open transactions that have sent from it, and payments wait for that change. The repeat of a send from an account whose row was deleted now fails.
+**Cost.** A payment reads its account twice more, and locks it. The owner's change of an account waits for the open transactions that have sent from it, and new ones fail meanwhile. The repeat of a send from an account whose row was deleted now fails.
 
 **Tests.** `edges/permissions.rs` tries five ways to send at three isolation levels. `an_upgrade_from_22_keeps_keys_and_waiting_sends_and_names_the_functions_that_it_cannot_mend` tests `install`.

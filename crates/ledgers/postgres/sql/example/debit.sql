@@ -31,7 +31,7 @@ language plpgsql as $$
 declare
     is_debited boolean := p.asset is null;
 begin
-    if p.index is null then
+    if p.sender is null then
         return p.send;  -- It is a repeat.
     elsif not is_debited and ledger_private.may_skip_debit() then
         -- Usually the credits that were summed earlier cover it.

@@ -104,6 +104,8 @@ async fn an_old_snapshot_pays_nothing_from_an_account_that_has_been_taken_away()
             run(&ledger.owner, "select ledger.assign('{alice}', 'ledger_app', null)").await;
             run(&ledger.app, &format!("begin isolation level {level}; table tidewater.ledgers"))
                 .await;
+            // The first of these is a change that no payment waits for.
+            run(&ledger.owner, "select ledger.assign('{alice}', 'ledger_app', 999999)").await;
             run(&ledger.owner, "select ledger.assign('{alice}', 'other', null)").await;
             assert_fails(&ledger.app, &send, "could not serialize").await;
             run(&ledger.app, "rollback").await;
@@ -121,4 +123,22 @@ async fn an_account_changes_hands_only_after_its_open_payments_have_ended() {
             .await;
         run(&ledger.app, "rollback").await;
     }
+}
+
+#[tokio::test]
+async fn new_sends_cannot_keep_the_owner_from_closing_an_account() {
+    let ledger = Ledger::start().await;
+    let (holder, watcher) = (ledger.connect(Login::App).await, ledger.connect(Login::Owner).await);
+    run(&holder, &format!("begin; {}", ways("open", "alice")[1])).await;
+    let close = "update ledger_private.accounts set closed = true where address = 'alice'";
+    let meanwhile = async {
+        wait_until(&watcher, IS_WAITING).await;
+        for send in ways("new", "alice") {
+            assert_fails(&ledger.app, &send, "is being closed or assigned").await;
+        }
+        run(&ledger.app, &pay("another account", "bob", "1")).await;
+        run(&holder, "commit").await;
+    };
+    tokio::join!(run(&ledger.owner, close), meanwhile);
+    assert_eq!(sends_of(&ledger, "alice").await, "1");
 }

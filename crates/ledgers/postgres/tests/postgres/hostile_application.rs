@@ -111,10 +111,11 @@ async fn row_locks_open_transactions_and_pg_dump_hold_up_no_step() {
     run(&holder, "listen tidewater").await;
     let reads = "select from tidewater.sends, tidewater.received, ledger.balances";
     run(&holder, &format!("begin; {}; {reads}", pay("open", "bob", "1"))).await;
-    run(&ledger.app, &pay("passes", "alice", "1")).await;
-    // The open payment has locked `bob`, and this locks every other account.
-    run(&ledger.owner, "begin; select from ledger_private.accounts for update skip locked").await;
+    run(&ledger.owner, "begin; select from ledger_private.accounts for no key update").await;
 
+    run(&ledger.app, &pay("passes", "alice", "1")).await;
+    // The open payment holds the key of `bob`, and this locks every other account in full.
+    run(&ledger.owner, "select from ledger_private.accounts for update skip locked").await;
     ledger.agent.open().await.unwrap();
     let credits = applying([transfer(0, "bob", 100), transfer(1, "alice", 100)]);
     assert_eq!(ledger.agent.step(credits).await.refusals, []);
