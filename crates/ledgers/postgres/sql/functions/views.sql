@@ -42,12 +42,15 @@ join tidewater_private.sends s on s.id = any (o.send || o.more) and o.send betwe
 union all
 select send, step, at, 'refused' as status, reason, detail from tidewater_private.corrections;
 
+-- A pay-out is no message. Its effect has the order's number, which here would be taken for a message's id.
 create or replace view tidewater_private.all_received as
-select * from tidewater_private.received
+select step, index, kind, source, case when kind <> 'pay_out' then sequence end as sequence, sender, recipient, asset, amount,
+       reference, send, at, refusal, detail, case when kind <> 'pay_out' then era end as era
+from tidewater_private.received
 union all
-select b.step, e.index, e.kind, e.source, e.sequence, e.sender, e.recipient, e.asset, e.amount, e.reference, e.send,
-       coalesce(b.times[e.index + 1], b.at) as at, null as refusal, null as detail,
-       case when b.eras is not null then coalesce((b.eras ->> e.index::text)::numeric, 0) end as era
+select b.step, e.index, e.kind, e.source, case when e.kind <> 'pay_out' then e.sequence end as sequence, e.sender, e.recipient,
+       e.asset, e.amount, e.reference, e.send, coalesce(b.times[e.index + 1], b.at) as at, null as refusal, null as detail,
+       case when b.eras is not null and e.kind <> 'pay_out' then coalesce((b.eras ->> e.index::text)::numeric, 0) end as era
 from tidewater_private.received_batches b, unnest(b.effects) e where e.index is not null;
 
 create or replace view tidewater_private.all_sends as

@@ -269,3 +269,12 @@ async fn every_amount_arrives_with_its_digits_and_its_assets_decimals() {
     let exact = "select count(*) from tidewater.received where amount::text = reference::numeric::text and refusal is null";
     assert_eq!(run(&ledger.app, exact).await, (2 * effects.len()).to_string());
 }
+
+#[tokio::test]
+async fn a_pay_out_is_not_shown_under_the_id_of_a_message() {
+    let mut ledger = Ledger::start().await;
+    let pay_out = |to: &str| Effect { kind: EffectKind::PayOut.into(), ..transfer(0, to, 7) };
+    ledger.agent.step(applying([transfer(0, "bob", 5), pay_out("bob"), pay_out("nobody")])).await;
+    let ids = "select kind, era, sequence from tidewater.received order by index";
+    assert_eq!(run(&ledger.app, ids).await, "transfer|0|0\npay_out||\npay_out||");
+}
