@@ -50,7 +50,9 @@ pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
         let path = text[host..end].find('/').map_or(end, |it| host + it);
         // Without the empty login, an `@` among the hosts would end one.
         let authority = format!("postgresql://@{}", &text[host..path]);
-        (format!("{}{}?{}", &text[..host], &text[path..end], kept.join("&")), authority)
+        // The library would take an `@` anywhere for the end of a login.
+        let rest = format!("{}?{}", &text[path..end], kept.join("&")).replace('@', "%40");
+        (format!("{}{rest}", &text[..host]), authority)
     } else {
         let mut rest = text;
         while let Some((name, value, after)) = next_option(rest) {
@@ -198,6 +200,7 @@ mod tests {
             ("host=a,b port=1,2 dbname=bank port=3", "a,b", &[3]),
             ("postgresql://relay@a:1/bank?host=b&port=2", "b", &[2]),
             ("postgresql://a/bank?port=2", "a", &[2]),
+            ("postgresql://a:1/bank?user=relay&password=x@b", "a", &[1]),
             ("postgresql://a:1?host=b&dbname=bank", "b", &[1]),
             ("postgresql:///bank?host=a,b&port=1,", "a,b", &[1, 5432]),
             ("postgresql://relay:x@a:1,[::1]/bank", "a,::1", &[1, 5432]),
