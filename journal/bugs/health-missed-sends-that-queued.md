@@ -10,6 +10,8 @@
 
 The store could have reported its oldest send instead. But every connector would have to change, a transaction that commits late would look like a backlog, and PostgreSQL would have to read its queue's dead rows on a second connection.
 
+A second reading found that the first version forgot, at each restart, a lane whose taken sends still waited in the agent, since no step asks for such a lane. Every step now notes those.
+
 **Limits.** The figure is an upper bound on a send's wait: a lane that is kept exactly full is late too. It begins again with each session of the agent, and misses a connector that takes less than it is asked for.
 
 **Test.** `sends/queued_sends.py`. The first script's backlog came from [another bug](idle-lanes-kept-their-shares.md), so this one uses sends that fill a step each.

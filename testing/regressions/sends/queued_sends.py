@@ -1,8 +1,12 @@
 # test: health_calls_a_lane_late_whose_sends_queue_in_their_database
+# test: health_calls_a_lane_late_whose_sends_wait_for_its_budget_after_the_agents_restart
+#   arguments: --restart
 """A step takes one of these sends, and delivers it at once. The others wait in the database."""
 
-from fixture import expect, main, within
-from own_server import example_server, start_network
+import sys
+
+from fixture import expect, main, until, within
+from own_server import AGENT, example_server, start_network
 
 TOP_UP = """select count(*) from ledger.pay_many(array(
     select tidewater.request(gen_random_uuid()::text, 'alice', 'frankfurt', '1', null, null,
@@ -22,6 +26,18 @@ def check():
         health = net.run("health", check=False)
         return health.code == 1 and FINDING in health.text and "london/frankfurt" in health.text
 
+    def is_held():
+        server.sql(TOP_UP, "ledger_app")
+        return 'lane_held{destination="1"} 1' in (net.monitor(AGENT) or "")
+
+    if "--restart" in sys.argv:
+        budget = "--bytes-per-s", 4000, "--fuel-per-s", 1_000_000
+        net.govern(1, "limits", "budget", "london/frankfurt", *budget)
+        until("a send that waits for the budget", is_held)
+        net.stop(AGENT)
+        net.start(AGENT)
+        expect(within(90, is_reported), "health misses a send from before the restart")
+        return
     expect(within(90, is_reported), "health misses the sends that wait in the database")
     has_ended = within(120, lambda: FINDING not in net.run("health", check=False).text)
     expect(has_ended, "health still reports a backlog that has ended")

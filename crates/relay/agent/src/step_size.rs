@@ -35,6 +35,11 @@ impl StepSize {
         (usual_share * self.factor).min(self.limit)
     }
 
+    /// Returns how many shares of `share` messages give one lane what it would get alone, which is `usual_most`.
+    pub fn max_shares(&self, share: usize, usual_most: usize) -> usize {
+        self.limit(usual_most).div_ceil(share)
+    }
+
     /// Returns the most bytes of deliveries in the next step.
     pub fn bytes(&self, usual_bytes: usize) -> usize {
         usual_bytes * self.factor.div_ceil(3).min(3)
@@ -81,6 +86,18 @@ mod tests {
             size.on_success(share, true, Duration::from_micros(message_us * share as u64));
         }
         size.limit(2000)
+    }
+
+    #[test]
+    fn a_slow_store_gets_no_spare_shares_until_a_full_share_is_quick_again() {
+        let mut size = StepSize::default();
+        let shares = |size: &StepSize| (size.limit(64), size.max_shares(size.limit(64), 2048));
+        assert_eq!(shares(&size), (64, 32));
+        size.on_failure(64, SLOW);
+        size.on_full_share(QUICK);
+        assert_eq!(shares(&size), (8, 1));
+        (0..8).for_each(|_| size.on_full_share(Duration::ZERO));
+        assert_eq!(shares(&size), (64, 32));
     }
 
     #[test]
