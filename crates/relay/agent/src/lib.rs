@@ -18,6 +18,7 @@ mod adopted_records;
 mod alerts;
 mod asset_names;
 mod backlogs;
+mod backoff;
 mod config;
 mod cursor_index;
 mod effects;

@@ -20,6 +20,7 @@ use tidewater_protocol::Digest;
 use tidewater_server::{FinalChain, LiveState};
 use tokio::time::{sleep, timeout};
 
+use crate::backoff::Backoff;
 use crate::config::last_signed_file;
 use crate::journal::{self, Journal, Tip, copy_from_store};
 use crate::last_signed::LastSigned;
@@ -73,8 +74,8 @@ async fn run_with_current_keys(
 async fn run_sessions(process: &mut Process<'_>) -> Result<Infallible, AgentError> {
     let (mut was_fenced, mut last_error) = (false, String::new());
     loop {
-        let Process { node, last_signed, journal, lost_races, .. } = process;
-        Standby { node, last_signed, lost_races }.run(journal, was_fenced).await;
+        let Process { node, last_signed, journal, backoff, .. } = process;
+        Standby { node, last_signed, backoff }.run(journal, was_fenced).await;
         process.node.check_keys()?;
         let threads = Threads::start()?;
         let Err(error) = process.session(&threads).await;
@@ -103,8 +104,10 @@ async fn run_sessions(process: &mut Process<'_>) -> Result<Infallible, AgentErro
             _ => return Err(error),
         };
         process.had_damaged_file = matches!(error, AgentError::LastSignedDamaged(_));
-        process.lost_races =
-            if was_active { 0 } else { process.lost_races + u32::from(was_fenced) };
+        match was_active {
+            true => process.backoff.reset(),
+            false => process.backoff.on_failure(was_fenced, process.node.takeover()),
+        }
         if std::mem::replace(&mut last_error, error.to_string()) != last_error || was_active {
             tracing::error!("{error}; the agent will try again");
         }
@@ -152,8 +155,7 @@ struct Process<'a> {
     folder: PathBuf,
     step_size: StepSize,
     slow_lanes: SlowLanes,
-    /// How often this agent has been fenced before its first step, since either agent was active.
-    lost_races: u32,
+    backoff: Backoff,
     /// Whether a replay has shown that the store is this ledger's.
     is_own_store: bool,
     /// Whether the last session ended because `last_signed` was damaged.
@@ -172,7 +174,7 @@ impl<'a> Process<'a> {
         let last_signed = last_signed_file(config);
         let folder = last_signed.parent().unwrap_or(Path::new("")).to_owned();
         let last_signed = LastSigned::new(last_signed);
-        let (step_size, slow_lanes, lost_races, is_own_store) = Default::default();
+        let (step_size, slow_lanes, backoff, is_own_store) = Default::default();
         Ok(Self {
             config,
             agent: node.agent.clone(),
@@ -182,7 +184,7 @@ impl<'a> Process<'a> {
             folder,
             step_size,
             slow_lanes,
-            lost_races,
+            backoff,
             is_own_store,
             had_damaged_file: false,
         })
@@ -199,7 +201,7 @@ impl<'a> Process<'a> {
         // Only a standby on this machine needs the lock, so the ledger goes on without it.
         let _lock = listener_lock::hold(&self.folder, address)
             .inspect_err(|error| tracing::debug!(%error, "cannot take the listener's lock"));
-        let (agent, lease) = (self.agent.clone(), new_lease());
+        let (agent, lease, began) = (self.agent.clone(), new_lease(), std::time::Instant::now());
         let Agent { host_config, records, certificates, .. } = &*agent;
         // Nor must another network's. `Open` deals with a store that does not answer.
         if !self.is_own_store
@@ -248,6 +250,7 @@ impl<'a> Process<'a> {
                 await_proof(&agent, &mut self.last_signed, &gate, it, (journal_step, store))
             });
             let stored = state.step();
+            self.backoff.on_check_begun(began.elapsed(), doubt.is_none());
             let explain_loss = async {
                 let lost = gate.wait_until_lost().await;
                 let problem = refusal::store_is_behind(self.config, &status, stored, lost.0);
@@ -261,6 +264,7 @@ impl<'a> Process<'a> {
                 Some(found) = OptionFuture::from(found) => return Err(found),
                 Err(error) = keep_lease(records, lease, &gate) => return Err(error.into()),
             }
+            self.backoff.on_check_passed();
             agent.metrics.registry.set_problem(None);
             if is_new {
                 self.last_signed.note_first_step()?;

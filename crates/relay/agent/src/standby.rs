@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::AgentError;
+use crate::backoff::Backoff;
 use crate::journal::{self, Catalog, Journal, Tip, copy_from_store};
 use crate::last_signed::LastSigned;
 use crate::node::{Node, new_lease};
@@ -24,14 +25,11 @@ use crate::records::with_timeout;
 
 /// The pause between two sessions, and between two questions to the active agent.
 pub const RETRY: Duration = Duration::from_millis(250);
-/// How often a fenced agent doubles its wait for the other.
-const MAX_DOUBLINGS: u32 = 8;
 
 pub struct Standby<'a> {
     pub node: &'a Node<'a>,
     pub last_signed: &'a mut LastSigned,
-    /// How often this agent has been fenced before its first step, since either agent was active.
-    pub lost_races: &'a mut u32,
+    pub backoff: &'a mut Backoff,
 }
 
 impl Standby<'_> {
@@ -45,12 +43,11 @@ impl Standby<'_> {
         }
     }
 
-    /// An agent is silent while it loads its state, so two could fence each other for ever. The loser
-    /// of each such race therefore waits longer, with exponential backoff and jitter.
+    /// The other agent may be starting, so it also gets the [`Backoff`], with jitter.
     async fn wait(&mut self, mut is_other_known: bool, followed: &watch::Sender<Option<Tip>>) {
         let (node, takeover) = (self.node, self.node.takeover());
-        let doublings = if is_other_known { MAX_DOUBLINGS.min(*self.lost_races) } else { 0 };
-        let backoff = (takeover * ((1 << doublings) - 1)).mul_f64(rand::random_range(1.0..1.5));
+        let backoff = if is_other_known { self.backoff.wait() } else { Duration::ZERO };
+        let backoff = backoff.mul_f64(rand::random_range(1.0..1.5));
         let mut client = DiagnosticsClient::new(node.own_dialer().channel(&node.contact));
         let HostConfig { genesis, ledger, .. } = &*node.agent.host_config;
         let active = connect_all(&node.network, &node.own_dialer(), 0).0.remove(ledger.index());
@@ -71,7 +68,8 @@ impl Standby<'_> {
                     if reply.get_ref().voting {
                         _ = timeout_at(deadline, self.follow(&*active, store.run, followed)).await;
                     }
-                    (is_other_known, *self.lost_races) = (true, 0);
+                    is_other_known = true;
+                    self.backoff.reset();
                 }
                 _ if is_other_known => {}
                 _ => return,
