@@ -32,7 +32,8 @@ def check():
 
     if "--restart" in sys.argv:
         budget = "--bytes-per-s", 4000, "--fuel-per-s", 1_000_000
-        net.govern(1, "limits", "budget", "london/frankfurt", *budget)
+        keys = "--key", net.key(1, 0), "--key", net.key(1, 1)
+        net.run("limits", "budget", "london/frankfurt", *budget, *keys)
         until("a send that waits for the budget", is_held)
         net.stop(AGENT)
         net.start(AGENT)
