@@ -16,6 +16,8 @@
 | Lock `for share` after the debit | Built first, on the guess that the lock of the totals leaves gaps. [It does not](an-owner-could-not-close-a-busy-account.md). |
 | Lock `for no key update` | An account's notices, repeats and other assets would wait for each other's commits, and sets could deadlock. |
 
-**Cost.** A payment reads its account twice more, and locks it. The owner's change of an account waits for the open transactions that have sent from it, and new ones fail meanwhile. The repeat of a send from an account whose row was deleted now fails.
+**Cost.** A payment reads its account twice more, and locks it. In four alternating runs on a busy machine, a single payment took 310 to 412 µs of the server's processor against 270 to 386 at `42474383`. A row of a set took 28 to 35 against 29 to 31 with one sender, and 59 to 72 against 42 to 48 with a sender for each row.
+
+The owner's change of an account waits for the open transactions that have sent from it, and new ones fail meanwhile. The repeat of a send from an account whose row was deleted now fails.
 
 **Tests.** `edges/permissions.rs` tries five ways to send at three isolation levels. `an_upgrade_from_22_keeps_keys_and_waiting_sends_and_names_the_functions_that_it_cannot_mend` tests `install`.
