@@ -8,4 +8,6 @@
 
 **Cost.** For each peer, a replica may hold one more snapshot on disk, and history for 10 minutes plus the snapshot's length at 4 Mbit/s: 82 minutes at 2 GiB. The snapshot's file is already unlinked, so `du` does not show it. No format or message changed. A peer of the last release gives no lease.
 
-**Tests.** `a_wiped_replica_catches_up_although_its_state_sync_outlasts_the_retention`, and the store's `leases` tests.
+**Rerun.** The benchmark was repeated only at a smaller size: a snapshot of 68 MB, 500 ms from the peers, under 6,000 payments a second. The download took 57 s, the replica voted after 81 s, and the audit was clean. Without the fix it had not caught up when the run ended after 124 s. Each ran once. Neither 2 GiB at 110 ms nor 293 MB at 25 Mbit/s was run.
+
+**Tests.** The store's `leases` tests. `a_wiped_replica_catches_up_although_its_state_sync_outlasts_the_retention` also passes without the lease, because its two snapshots outlive its download. So no test in CI shows that a replica uses the lease.
