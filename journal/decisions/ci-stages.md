@@ -128,3 +128,26 @@ The second run at 36 slots met two old races in tests, [of a skipped nonce](../b
 In that run `a_name_that_gets_no_answer_stops_no_lane` also missed the 30 s of its set-up. It runs 24 replicas in one slot and holds them to times, so it now runs with the deadlines and weighs six. That it was starved is inferred, and was not forced.
 
 The first run at 28 slots never started 127 tests. The group of Rust networks had stopped at its first test of weight 2 that did not fit, and nothing looked at its queue once its last test had ended. We read that from the order of the log, and did not force it. Heavier tests are no longer in the group.
+
+## Several tests for one sample
+
+**Problem.** A run took 34 to 37 minutes. The networks' stage used 15 cores of the 21 that its limit allows, and admitted 1.25 tests a second, which is one for every other sample. We took the admission for the bottleneck, and hoped to save 200 s there.
+
+| option | numbers | verdict |
+| --- | --- | --- |
+| One sample admits as many tests as it shows room for, and the networks get 36 slots | Each start counts as 4 cores for the networks, 8 for the disks and 10 for the deadlines. The networks took 843 s in place of 882, with more tests and the checker beside them. | Chosen. The limits on the processor's use are unchanged. |
+| A process that samples all the time | It would save a test one sample's wait. The lock's holder can share its sample without one. | Rejected. |
+| The checker's plays at once | The deadlines of the disks' stage would meet a busier machine. | Rejected. |
+| The checker beside the networks | At its small size it holds nothing to a time. Its 281 s are hidden, and the disks' stage took 197 s in place of 222. | Chosen. |
+
+[The run](../measurements/ci-runs.md) took 31.7 minutes, so the goal of 30 was missed. The deadlines took 420 s in place of 543, but on another day's host, so that is no measure of this change.
+
+**The guess was mostly wrong.** From minute 11 to minute 19 the machine stood at 62 to 70%, which is its limit. So the stage is short of processor time, and no admission can shorten it much. What is left:
+
+| what | seconds | why it was not taken |
+| --- | --- | --- |
+| The networks' tail. `no_plan_is_written_while_evidence_cannot_be_read` takes 124 s, and starts 124 s before the end. | about 50 | A priority for the scripts of over a minute would do. There was no run left to try it. |
+| The `heavy::` scripts start in one clump, and their weights fill the slots at 45% of the processor. | about 40 | The same. |
+| The deadlines' tail, in which `an_old_hold_refuses_no_later_payment` runs alone | about 25 | The same. |
+| The wiped replica behind a narrow link waits 39 s for room, and ends its stage. | 39 | It would meet a busier machine. |
+| `a_quiet_ledger_restarts_quickly` and the two tests of `replacing_each_disk_in_turn` use 1,172, 628 and 470 s of processor time. | about 120 | A cheaper set-up changes a test's load. |
