@@ -106,6 +106,8 @@ class Statements:
             return allowed | {"delivered"}
         _, back, is_refunded = receipt.refusals[name[2]]
         refund = is_sent and is_refunded and self.truth((name[1], name[0], back))
+        if is_sent and is_refunded and is_in_gap((name[1], name[0], back), page.gaps):
+            return allowed | {"unknown"}
         if not refund:
             return (
                 allowed | {"refused"} | ({"refunded"} if is_sent and is_refunded and name not in self.ours else set())

@@ -32,6 +32,9 @@ class Receiver:
         self.recoveries: dict[str, int] = {}
         # Each event that it has taken, as it was posted.
         self.bodies: list[bytes] = []
+        # The gaps that it was told. It takes no such event unless a script expects one.
+        self.gaps: list[dict[str, object]] = []
+        self.expects_gaps = False
         self._entries: dict[str, str] = {}
         self._withdrawals: set[str] = set()
         take = self._take
@@ -64,7 +67,8 @@ class Receiver:
         self.bodies.append(body)
         event = json.loads(body)
         if event["type"] == "credits.missed":
-            return True
+            self.gaps += event["data"]["gaps"]
+            return self.expects_gaps
         if event["type"] == "ledger.recovered":
             self.recoveries[event_id] = event["data"]["era"]
             return True

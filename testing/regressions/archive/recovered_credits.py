@@ -12,6 +12,7 @@ from statements import await_outcome, proven, references, statement
 def check():
     net = network()
     receiver = Receiver(net, "archive/0")
+    receiver.expects_gaps = True
     until("the archive", lambda: statement(net, "london").get("complete"))
     net.stop("archive/0")
     first = net.pay("frankfurt/1", "london/2", 3, "--reference", "first", "--wait")
@@ -27,6 +28,8 @@ def check():
     found = until("a statement", lambda: (it := statement(net, "london/2"))["items"] and it)
     gaps = [(it["missing"], it["start"], it["end"]) for it in found["gaps"]]
     expect(gaps == [("messages", 0, 2)] and not found["complete"], f"the gaps are {gaps}")
+    told = expect(within(60, lambda: receiver.gaps), "the webhook does not report the gap")
+    expect((told[0]["start"], told[0]["end"]) == (0, 2), f"the webhook reports {told}")
     until("`health` to tell", lambda: "have gaps" in net.run("health", check=False).text)
 
     net.start("archive/1")

@@ -193,7 +193,7 @@ pub enum EntryOutcome {
     Refunded(MessageError),
     /// Its value, or that of its refund, went to a suspense account.
     Suspended,
-    /// Its receipt is in a gap, or its lane was closed before one came.
+    /// Its receipt or its refund is in a gap, or its lane was closed before one came.
     Unknown,
     /// This ledger has signed that it was delivered, and its books do not have the credit yet.
     Unposted,

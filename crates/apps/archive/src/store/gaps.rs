@@ -40,6 +40,23 @@ impl Reader<'_> {
         self.gaps_among((gap.lane, gap.era), gap.missing, &gap.sequences)
     }
 
+    /// Whether a gap may hide a message of the inbound `lane` that came after `time_ms`. Its `number` may
+    /// be known.
+    pub(super) fn may_lack(
+        &self,
+        lane: Lane,
+        number: Option<Sequence>,
+        time_ms: u64,
+    ) -> Result<bool, Error> {
+        for gap in self.records::<Gap>(Table::Gaps.key(lane)) {
+            let Gap { sequences, period, .. } = gap?;
+            if number.map_or(time_ms < period.end, |it| sequences.contains(&it)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn gaps_among(
         &self,
         lane_and_era: (Lane, Era),

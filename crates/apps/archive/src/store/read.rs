@@ -135,10 +135,22 @@ impl Reader<'_> {
         Ok(row.map(|it| it.time_ms))
     }
 
-    /// The gaps in inbound lanes that were found at `height` or later, each list with its height.
+    /// The gaps in inbound lanes that were found at `height` or later, each list with its height. Those
+    /// that have been filled since are left out.
     pub fn missed_from(&self, height: Height) -> Result<Vec<(Height, Vec<Gap>)>, Error> {
         let keys = Table::Missed.key(height)..=Table::Missed.key(u64::MAX);
-        self.snapshot.range(Space::Records, keys).map(value_of).collect()
+        let mut missed = Vec::new();
+        for found in self.snapshot.range(Space::Records, keys) {
+            let ((height, gaps), mut open): ((Height, Vec<Gap>), _) =
+                (value_of(found)?, Vec::new());
+            for gap in gaps {
+                if !self.gaps_within(&gap)?.is_empty() {
+                    open.push(gap);
+                }
+            }
+            missed.push((height, open));
+        }
+        Ok(missed)
     }
 
     pub fn webhook_progress(&self, name: &str) -> Result<Option<Progress>, Error> {

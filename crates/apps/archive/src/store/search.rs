@@ -160,9 +160,12 @@ impl Reader<'_> {
         if let Some(outcome) = self.refusal_of(row.id, &row.body)? {
             return Ok(outcome);
         }
+        let mut refund = None;
         let told = match self.run::<Vec<MessageFailure>>(Table::Failures, row.id, Era(0))? {
             Some((_, failures)) => {
-                Some(of_failure(failures.iter().find(|it| it.sequence == sequence)))
+                let failure = failures.iter().find(|it| it.sequence == sequence);
+                refund = failure.and_then(|it| it.refund());
+                Some(of_failure(failure))
             }
             None => (self.run::<Settled>(Table::Settled, row.id, Era(0))?)
                 .and_then(|(_, it)| it.outcome(sequence))
@@ -174,10 +177,15 @@ impl Reader<'_> {
         }
         let is_listed = self.run::<bool>(Table::Listed, row.id, Era(0))?.is_some();
         let content = Body::parse(&row.body).map(|it| it.content);
+        let has_value = matches!(content, Some(Content::Transfer { amount: 1.., .. }));
         Ok(match told {
-            _ if is_listed && matches!(content, Some(Content::Transfer { amount: 1.., .. })) => {
-                EntryOutcome::Suspended
+            // "Refused" says that no value has come back, which a gap cannot show.
+            Some(EntryOutcome::Refused(_))
+                if has_value && self.may_lack(lane.reverse(), refund, row.time_ms)? =>
+            {
+                EntryOutcome::Unknown
             }
+            _ if is_listed && has_value => EntryOutcome::Suspended,
             Some(outcome) => outcome,
             None if is_listed || sequence < self.outcome_cursor(lane.destination)? => {
                 EntryOutcome::Unknown
