@@ -9,3 +9,5 @@
 **Cost.** Rows that had a digest in `message` lose it once, at the upgrade, and `exact_message` has that form. After a recovery, each row costs one or two more reads. On the source's two branches of a fork, two messages can have one `message`.
 
 **Test.** `testing/regressions/archive/stable_ids.py`.
+
+**A consequence that CI found.** `a_statement_gets_the_outcomes_of_the_payments_that_were_applied_around_a_forgery` proved a row by its `message` with the destination down. Such a recovery counts as a fork's, so by the specification an id without a digest is ambiguous, or "unavailable" while the destination is silent. The error gives the id with a digest. The test checks that, and proves `exact_message`, which is the very text that it proved before.

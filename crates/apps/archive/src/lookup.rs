@@ -32,8 +32,12 @@ impl Archives {
             Err(Error::Ledger(LedgerError::Pruned | LedgerError::Unavailable(_))) => None,
             Err(_) => return live,
         };
+        let is_unavailable =
+            |it: &Result<_, _>| matches!(it, Err(Error::Ledger(LedgerError::Unavailable(_))));
         match Box::pin(self.find(name)).await {
-            Some(file) if Some(strength(&file.proof)) > live_strength => Ok(file),
+            Some(Ok(file)) if Some(strength(&file.proof)) > live_strength => Ok(file),
+            // Only the id is in doubt, and this error gives one that is not.
+            Some(doubt) if is_unavailable(&doubt) && is_unavailable(&live) => doubt,
             _ => live,
         }
     }
@@ -45,7 +49,7 @@ impl Archives {
         match self.client.proof_file(read).await {
             Err(error @ Error::Ledger(LedgerError::Pruned | LedgerError::Unavailable(_))) => {
                 let found = Box::pin(self.find_in(&[name.id.lane.source], name)).await;
-                found.filter(|it| strength(&it.proof) > 0).ok_or(error)
+                found.and_then(Result::ok).filter(|it| strength(&it.proof) > 0).ok_or(error)
             }
             live => live,
         }
@@ -53,7 +57,7 @@ impl Archives {
 
     /// Returns the verified receipt of message `name`, if an archive has it.
     pub async fn receipt(&self, name: MessageName) -> Option<BoundReceipt> {
-        match Box::pin(self.find(name)).await?.proof {
+        match Box::pin(self.find(name)).await?.ok()?.proof {
             OutcomeProof::Settled { certified, receipt, .. } => {
                 Some(BoundReceipt { batch: certified.delivery.batch, receipt })
             }
@@ -61,12 +65,17 @@ impl Archives {
         }
     }
 
-    /// The strongest verified proof in the archives of the message's two ledgers.
-    async fn find(&self, name: MessageName) -> Option<OutcomeFile> {
+    /// The strongest verified proof in the archives of the message's two ledgers, or why `name` may not
+    /// stand for its message.
+    async fn find(&self, name: MessageName) -> Option<Result<OutcomeFile, Error>> {
         self.find_in(&[name.id.lane.source, name.id.lane.destination], name).await
     }
 
-    async fn find_in(&self, ledgers: &[LedgerId], name: MessageName) -> Option<OutcomeFile> {
+    async fn find_in(
+        &self,
+        ledgers: &[LedgerId],
+        name: MessageName,
+    ) -> Option<Result<OutcomeFile, Error>> {
         let id @ MessageId { lane, .. } = name.id;
         let found = join_all(ledgers.iter().map(|it| self.ask(*it, name))).await;
         let mut found = Vec::from_iter(found.into_iter().flatten());
@@ -103,7 +112,7 @@ impl Archives {
         let VerifiedFile { file, .. } = verified
             .filter(|it| it.shown.message.id == id && is_the_message(&it.shown.message))
             .max_by_key(|it| strength(&it.file.proof))?;
-        self.client.proof_of(name, file.proof.clone()).await.ok().map(|_| file)
+        Some(self.client.proof_of(name, file.proof.clone()).await.map(|_| file))
     }
 
     /// The message that the source has under this number. Fails with "not yet" if it has sent none.

@@ -78,9 +78,12 @@ fn a_statement_gets_the_outcomes_of_the_payments_that_were_applied_around_a_forg
     for row in 1..5 {
         workspace.wait_for("statement london/5", &format!("/items/{row}/outcome"), "delivered");
     }
-    let behind = workspace.attempt("statement london/5").1["items"][3]["message"].clone();
+    let behind = workspace.attempt("statement london/5").1["items"][3].clone();
+    let [id, exact] = ["message", "exact_message"].map(|it| behind[it].as_str().unwrap());
     workspace.run("nodes stop archive/1 ledger/1/0..3");
-    let prove = format!("proof {} --out behind.proof", behind.as_str().unwrap());
-    workspace.run(&prove);
+    // ledger.md, "Ids": this recovery counts as a fork's, so only an id with a digest has a proof.
+    let said = workspace.attempt(&format!("proof {id} --out behind.proof")).1.to_string();
+    assert!(said.contains(exact.trim_start_matches("0/1")), "{said}");
+    workspace.run(&format!("proof {exact} --out behind.proof"));
     assert_eq!(workspace.attempt("verify behind.proof").1["outcome"], "delivered");
 }
