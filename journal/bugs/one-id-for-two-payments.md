@@ -12,3 +12,4 @@
 **Cost.** After a server's first restart, ids have 16 digits. After the crash of one process, sends fail with 55000 until the agent's next step.
 
 **Tests.** `crates/ledgers/send-cases.txt` has a case for each row, which runs against five ways to send and the SQLite example. `edges/search.rs` looks for more under concurrent load.
+With the first row's bug put back, the search missed it in four runs of four, because its slow step gave up its lock whenever a sender was there. Now that the step waits, it caught the bug in three of three. It also caught a missing lock of the account, and a comparison by spelling, in one run each.

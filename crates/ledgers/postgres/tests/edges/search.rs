@@ -32,7 +32,7 @@ const SET_UP: &str = "
     insert into tidewater_private.trusted_logins values ('other_app');
     select ledger.deposit('{alice,bob}', 'EUR', 1e9);
     create function public.linger() returns trigger language plpgsql as $$ begin
-        lock table tidewater_private.send_gate nowait;
+        lock table tidewater_private.send_gate;
         perform pg_sleep(0.05);
         return null;
     exception when lock_not_available then
