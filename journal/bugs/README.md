@@ -496,13 +496,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A replay changed a payment's date](a-replay-changed-a-payments-date.md)
 - [The audit gave up on replicas that were still backfilling](audit-gave-up-on-a-backfill.md)
 - [A test's false word was taken before the next checkpoint](a-word-was-taken-before-the-next-checkpoint.md)
-- [An owner cannot close an account that keeps sending (open)](a-busy-account-cannot-be-closed.md)
 - [A payment to a lost ledger stayed `pending` for good](a-closed-lanes-payment-stayed-pending.md)
 - [The conversion of a damaged archive keeps its loss, unannounced (open)](a-conversion-keeps-old-damage.md)
 - [A database's account `0x…` had an empty statement, and `Müller` was hex in a CSV](a-databases-account-0x-had-an-empty-statement.md)
 - [A step whose sync had failed never reached the journal's disk](a-failed-sync-voided-a-step-of-the-journal.md)
 - [A list of hosts led to another server, ended the agent, or hung](a-list-of-hosts-went-wrong.md)
-- [A listener never hears of a credit after a replay (open)](a-listener-misses-a-replayed-credit.md)
 - [A local chain that was stopped under load came back broken](a-local-chain-was-saved-in-mid-block.md)
 - [A local server with Debian's default `ssl = on` is refused (open)](a-local-server-with-ssl-is-refused.md)
 - [A login paid from another's account](a-login-paid-from-anothers-account.md)
@@ -510,9 +508,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [After a journal was lost, nothing asked for a new backup](a-lost-journal-was-no-gap.md)
 - [An account with a mistyped ledger has an empty, complete statement (open)](a-mistyped-ledger-has-an-empty-statement.md)
 - [A network that a power cut had stopped could not be moved](a-move-after-a-power-cut-ended-a-ledger.md)
-- [A move beside a dead ledger ends every database (open)](a-move-beside-a-dead-ledger.md)
 - [Moving a stopped network ended every database in it](a-move-ended-every-database.md)
-- [A pay-out's row in `tidewater.received` has a payment's id (open)](a-pay-out-has-a-payments-id.md)
 - [A pay-out has no row in a statement, and no event (open)](a-pay-out-reaches-no-statement.md)
 - [After a restart, a payment takes effect after its deadline](a-payment-is-dated-before-an-outage.md)
 - [A planted bug's panic was printed like a failure](a-planted-panic-looked-like-a-failure.md)
@@ -521,14 +517,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A refund that arrived during a database's restore never reached its sender](a-refund-during-a-restore-went-to-suspense.md)
 - [`limits pay-out` called a refused transfer credited](a-refused-transfer-was-called-credited.md)
 - [A released migration was edited](a-released-migration-was-edited.md)
-- [A replay as root keeps the agent from starting (open)](a-replay-as-root-locks-the-agent-out.md)
-- [A replay fails until the restored server has a standby (open)](a-replay-needs-the-standby-first.md)
-- [A replay past a damaged step can miscount spare shares (open)](a-replay-past-damage-miscounts-shares.md)
 - [A replay respelled an address, and its repeat was "a different send"](a-replay-respelled-an-address.md)
 - [After a restart, an archive posted 12.50 CHF as `1250`, and answered a retired key](a-restart-forgot-assets-and-revisions.md)
-- [After an agent's restart, `health` misses a late lane (open)](a-restart-hides-a-late-lane.md)
 - [A restored SQLite example let an account spend its value twice](a-restored-sqlite-example-spent-twice.md)
-- [`restore` says "has lost nothing" of a mirror that was given up (open)](a-retired-mirror-counts-as-current.md)
 - [A second succession paid one payment twice, and lost another](a-second-succession-paid-twice.md)
 - [Any user can make a ledger wait for one that is gone](a-send-to-a-gone-ledger-stops-its-source.md)
 - [A chain whose clock is over a minute slow takes nothing from a busy source](a-slow-chain-takes-nothing-from-a-busy-source.md)
@@ -540,13 +531,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A test passed although a node had panicked](a-test-passed-although-a-node-had-panicked.md)
 - [A sealer stops for good at a block whose bloom lacks its logs](a-wrong-bloom-stops-a-sealer.md)
 - [A wrong clock makes `health` pass for a halted chain, or a lane that stands](a-wrong-clock-passes-for-slow-finality.md)
-- [After an outage, the only agent that may sign sleeps through its backoff (open)](agents-back-off-past-an-outage.md)
 - [An agent could give itself its operator's word](an-agent-gave-itself-the-word.md)
 - [An agent could take the lease from a replay](an-agent-interrupted-a-replay.md)
 - [The archive's new store needed room that it had no right to](an-archives-repair-needed-room.md)
-- [An `@` in a URL's query leads to another server, and shows the password (open)](an-at-sign-in-a-query-shows-the-password.md)
 - [A successor that `42474383` made still opens at 0 without its file (open)](an-earlier-successor-has-no-digest.md)
-- [An idle ledger's archive grows in memory (open)](an-idle-archive-grows.md)
 - [A standby agent of `42474383` cannot take over from a new one (open)](an-old-standby-cannot-take-over.md)
 - [An outage left a gap for good, while two other copies had the records](an-outage-left-a-gap-for-good.md)
 - [A credit that the books lacked was listed and posted as delivered](an-unposted-credit-was-called-delivered.md)
@@ -557,7 +545,6 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Behind a plain reverse proxy, a statement that was cut short looked whole](cut-download-looked-whole.md)
 - [One damaged bit in an agent's journal voided the later steps, unnoticed](damage-in-the-journal-went-unnoticed.md)
 - [The agent's dead sessions locked it out of its database](dead-sessions-locked-the-agent-out.md)
-- [Segments that are deleted under a running agent look pruned (open)](deleted-segments-look-pruned.md)
 - [A ledger that had stalled executed an order that had expired meanwhile](expired-order-after-a-stall.md)
 - [The explorer denied payments, showed old figures, and paid twice](explorer-denied-payments-and-showed-old-figures.md)
 - [With under 2 GiB free, a network archived nothing, and no command said so](health-knew-no-archive.md)
@@ -580,3 +567,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [`upgrade` waited for a database that had exited](upgrade-waits-for-a-database.md)
 - [A gone ledger that did not leave waits for removed validators (open)](a-gone-ledger-waits-for-removed-validators.md)
 - [One lowered share of disk deadlocks two honest ledgers (open)](one-lowered-share-deadlocks-two-ledgers.md)
+- [A listener can miss a credit that a replay posts (open)](a-listener-missed-a-replayed-credit.md)
+- [A pay-out was shown under a payment's id](a-pay-out-had-a-payments-id.md)
+- [A replay credits whoever has a lost account's number (open)](a-replay-credits-a-reused-account.md)
+- [Two agents backed off past the end of an outage](agents-backed-off-past-an-outage.md)
+- [An owner could not close a busy account](an-owner-could-not-close-a-busy-account.md)
+- [A read-only folder of keys passed `upgrade --check`](read-only-keys-passed-the-upgrade.md)
+- [`restore` said "has lost nothing" of a mirror that had been given up](restore-trusted-a-mirror-that-was-given-up.md)

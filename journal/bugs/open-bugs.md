@@ -1,6 +1,6 @@
 # Every known bug, and its state
 
-This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 218 rows, 72 are fixed, 40 open, 101 not reached and 5 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
+This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 218 rows, 82 are fixed, 46 open, 85 not reached and 5 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
 
 | state | means |
 | --- | --- |
@@ -29,14 +29,14 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | db-1 | A login pays from another's account. | fixed | [Entry](a-login-paid-from-anothers-account.md) | `edges/permissions.rs` |
 | db-2 | After a partition, dead sessions lock the agent out. | fixed | [Entry](dead-sessions-locked-the-agent-out.md) | `the_server_gives_up_a_silent_agent_as_soon_as_the_agent_would_even_after_a_reset_all` |
 | db-3, outside-7, outside-8, K30 | One id is given to two sends: at the gate, in a logical copy, after a backend's crash, or after two restores. | fixed | [Entry](one-id-for-two-payments.md) | `crates/ledgers/send-cases.txt` |
-| db-4 | After an outage, two agents back off for half a minute or more. | **not reached** | [Entry](agents-back-off-past-an-outage.md) | none |
+| db-4 | After an outage, two agents back off for half a minute or more. | **open** | [Mended](agents-backed-off-past-an-outage.md), unless both agents could sign and each check takes over 4 s. | `the_backoff_grows_for_a_slow_start_and_not_during_an_outage_of_the_validators`; none for the rest |
 | explorer-1, user-6, user-9 | A mistyped filter gives the whole ledger, or an empty statement. Python blames a proxy for a long query. | fixed | [Entry](mistyped-filter-gave-the-whole-ledger.md) | `answers/misread_filters.py` |
 | explorer-2, explorer-4, explorer-5, user-8 | The explorer's search misses a reference, finds an invented one, or hides a silent archive. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `browse_statements.py` |
 | explorer-3 | Its form pays twice after a change of tab. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `browse_statements.py` |
 | explorer-6, explorer-7, explorer-9, explorer-10 | It shows old figures and rows, omits a refund, and hides an amount off the screen. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `browse_statements.py` |
 | explorer-8 | A lane's rate reaches back across an outage. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `answers/silent_destination.py` |
 | limits-1 | A distant replica of a large ledger never catches up. | fixed | [Entry](a-state-sync-outlasts-its-snapshot.md) | `a_wiped_replica_catches_up_although_its_state_sync_outlasts_the_retention` |
-| limits-2 | A restarted archive reads ten times more slowly. | fixed | [Decision](../decisions/archive-store.md) | none |
+| limits-2 | A restarted archive reads ten times more slowly. | fixed | [Decision](../decisions/archive-store.md) has what was measured. | none; `store/cost.rs` has a benchmark |
 | ops-1 | Moving a stopped network ends its databases. | fixed | [Entry](a-move-ended-every-database.md). See fix-b-3. | `moves/whole_network.py` |
 | ops-2 | A second succession pays twice. | fixed | [Entry](a-second-succession-paid-twice.md) | `succession/one_after_another.py` |
 | ops-3 | A successor lacks an asset that joined after the backup. | fixed | [Entry](a-successor-dropped-a-later-asset.md) | `succession/later_asset.py` |
@@ -44,10 +44,10 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | ops-5 | A move after a power cut ends a ledger. | fixed | [Entry](a-move-after-a-power-cut-ended-a-ledger.md) | `moves/whole_network.py` |
 | ops-6 | A successor without its opening file starts at 0. | fixed | [Entry](a-successor-opened-without-its-balances.md). See fix-b-9. | `succession/missing_opening.py` |
 | ops-8 | A refund during a restore goes to suspense. | fixed | [Entry](a-refund-during-a-restore-went-to-suspense.md) | `replays/refund_for_a_lost_account.py` |
-| ops-9 | A listener misses a credit after a replay. | **not reached** | [Entry](a-listener-misses-a-replayed-credit.md) | none |
+| ops-9 | A listener misses a credit after a replay. | **open** | [Entry](a-listener-missed-a-replayed-credit.md). No fix was tried. | expected to fail: `replays/listener_and_an_unposted_credit.py` |
 | ops-10 | After a succession, `backup` fails or calls nothing verified. | fixed | [Entry](no-backup-after-a-succession.md) | `succession/one_after_another.py` |
-| ops-11 | `restore` says "has lost nothing" of a retired mirror. | **not reached** | [Entry](a-retired-mirror-counts-as-current.md) | none |
-| ops-12 | A replay fails until the restored server has a standby. | **not reached** | [Entry](a-replay-needs-the-standby-first.md) | none |
+| ops-11 | `restore` says "has lost nothing" of a retired mirror. | **open** | [`restore` now says that it cannot tell](restore-trusted-a-mirror-that-was-given-up.md). The replica still signs from that mirror. | `copies/given_up_mirror.py`; expected to fail: `a_replica_does_not_sign_from_a_mirror_that_was_given_up` |
+| ops-12 | A replay fails until the restored server has a standby. | fixed | [The runbook](../../docs/operating/restore-a-database.md) now begins with the standby. | none |
 | outside-1 | After damage, a complete statement lacks payments. | fixed | [Entry](archive-damage-hid-payments.md). See fix-a-7. | `archive/damage.py` |
 | outside-2 | A restored SQLite example spends a value twice. | fixed | [Entry](a-restored-sqlite-example-spent-twice.md) | `tests/test_cases.py` |
 | outside-3 | After a replay, a repeat is "a different send". | fixed | [Entry](a-replay-respelled-an-address.md) | `crates/ledgers/send-cases.txt` |
@@ -81,7 +81,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | faults-5 | A lane that a chain's owner has stopped is shown nowhere. | fixed | [Entry](a-stopped-lane-is-shown-nowhere.md) | `health_and_status_show_a_lane_that_a_chains_owner_has_stopped` |
 | upgrade-2 | The upgrade makes every archive "damaged". | fixed | [Entry](archive-lost-in-a-power-cut.md) has the conversion. | `archive/first_format.py` |
 | upgrade-3, fix-a-2, fix-a-6 | No statement works between releases, and saved cursors are refused. | fixed | [Entry](an-upgrade-voided-cursors-and-statements.md) | `a_search_and_its_result_keep_the_encodings_of_42474383` |
-| upgrade-4, record-5 | A pay-out's row in `tidewater.received` has a payment's id. | **not reached** | [Entry](a-pay-out-has-a-payments-id.md) | none |
+| upgrade-4, record-5 | A pay-out's row in `tidewater.received` has a payment's id. | fixed | [Entry](a-pay-out-had-a-payments-id.md) | `a_pay_out_is_not_shown_under_the_id_of_a_message` |
 | record-5 | A pay-out has no row in a statement, and no event. | **open** | [Entry](a-pay-out-reaches-no-statement.md). No fix was tried. | expected to fail: `archive/pay_out.py` |
 | upgrade-5 | A local server with a self-signed certificate is refused. | **not reached** | [Entry](a-local-server-with-ssl-is-refused.md) | none |
 | upgrade-6 | A failed sync voids a journal's later steps. | fixed | [Entry](a-failed-sync-voided-a-step-of-the-journal.md) | `replays/failed_sync_of_the_journal.py` |
@@ -93,17 +93,17 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | fix-a-3, fix-a-4 | An archive does not start on a full disk, and its repair fills one. | fixed | [Entry](an-archives-repair-needed-room.md) | `archive/full_disk.py` |
 | fix-a-5 | Large downloads cut each other off. | fixed | [Entry](cut-download-looked-whole.md) | `http/download.rs` |
 | fix-a-7 | The conversion of a damaged archive keeps its loss, unannounced. | **open** | [Entry](a-conversion-keeps-old-damage.md). Two fixes were rejected on paper. | none |
-| fix-a-8 | An idle ledger's archive grows in memory. | **not reached** | [Entry](an-idle-archive-grows.md) | none |
-| fix-b-1 | An owner cannot close an account that keeps sending. | **not reached** | [Entry](a-busy-account-cannot-be-closed.md) | none |
-| fix-b-2 | After an agent's restart, `health` misses a late lane. | **not reached** | [Entry](a-restart-hides-a-late-lane.md) | none |
-| fix-b-3 | A move beside a dead ledger ends every database. | **not reached** | [Entry](a-move-beside-a-dead-ledger.md) | none |
-| fix-b-4 | A replay as root locks the agent out. | **not reached** | [Entry](a-replay-as-root-locks-the-agent-out.md) | none |
-| fix-b-5 | An `@` in a URL's query leads to another server, and shows the password. | **not reached** | [Entry](an-at-sign-in-a-query-shows-the-password.md) | none |
+| fix-a-8 | An idle ledger's archive grows in memory. | fixed | [Decision](../decisions/archive-store.md) | `unsynced_changes_alone_are_flushed_out_of_memory_and_reach_the_log_first` |
+| fix-b-1 | An owner cannot close an account that keeps sending. | **open** | [Mended](an-owner-could-not-close-a-busy-account.md), but for a `delete` of the account. | `new_sends_cannot_keep_the_owner_from_closing_an_account`; none for the rest |
+| fix-b-2 | After an agent's restart, `health` misses a late lane. | fixed | [Entry](health-missed-sends-that-queued.md) | `sends/queued_sends.py` |
+| fix-b-3 | A move beside a dead ledger ends every database. | fixed | [Entry](a-move-ended-every-database.md) | `moves/beside_a_dead_ledger.py` |
+| fix-b-4 | A replay as root locks the agent out. | fixed | [Entry](an-agent-interrupted-a-replay.md) | `a_replay_leaves_no_lock_file_of_its_own_user` |
+| fix-b-5 | An `@` in a URL's query leads to another server, and shows the password. | fixed | [Entry](a-list-of-hosts-went-wrong.md) | `connection_string.rs` |
 | fix-b-6 | The page on upgrades lacked the step for schema 23. | fixed | [The page](../../docs/operating/upgrade.md#one-node-at-a-time) has it. | none |
-| fix-b-7 | A replay past a damaged step can miscount spare shares. | **not reached** | [Entry](a-replay-past-damage-miscounts-shares.md) | none |
-| fix-b-8 | Segments that are deleted under a running agent look pruned. | **not reached** | [Entry](deleted-segments-look-pruned.md) | none |
+| fix-b-7 | A replay past a damaged step can miscount spare shares. | fixed | It now counts sends too. See [the first fix](damage-in-the-journal-went-unnoticed.md). | `a_step_whose_lanes_were_named_by_a_damaged_one_still_allows_its_sends` |
+| fix-b-8 | Segments that are deleted under a running agent look pruned. | fixed | A journal without segments now begins anew. See [the first fix](a-lost-journal-was-no-gap.md). | `journal/tests.rs` |
 | fix-b-9 | A successor that `42474383` made still opens at 0 without its file. | **not reached** | [Entry](an-earlier-successor-has-no-digest.md) | none |
-| none | `account=lodnon/1`, with a mistyped ledger, gives an empty, complete statement. | **not reached** | [Entry](a-mistyped-ledger-has-an-empty-statement.md) | none |
+| none | `account=lodnon/1`, with a mistyped ledger, gives an empty, complete statement. | **open** | [Refused](mistyped-filter-gave-the-whole-ledger.md) on a founding reference ledger. [Elsewhere](a-mistyped-ledger-has-an-empty-statement.md) it may be an address. | `answers/misread_filters.py`; none for the rest |
 | K1, K32 | Payments skip the owner's check in `debit`, and a trigger sees a wrong total. | fixed | [Entry](payments-skipped-the-owners-check.md) | `edges/debits.rs` |
 | K2 | No event withdraws a credit that a fork has abandoned. | **open** | [Mended](../decisions/an-archive-and-a-fork.md), unless the archive has lost its data or the height is pruned. | `archive/fork_of_outcomes.py`; none for the rest |
 | K3 | `agent journal` names a step that a standby's backup lacks. | fixed | [Entry](pruning-advice-for-a-standbys-backup.md) | none |
@@ -113,7 +113,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | K7 | A succession sends pruned payments to suspense as one sum. | **not reached** | [Decision](../decisions/succession.md). To try: read the archives. | none |
 | K8 | A succession takes a copy of another branch where the peer has pruned. | **not reached** | [Entry](a-succession-trusted-a-copy-of-another-history.md) | none |
 | K9 | A successor forgets contracts, notices and keys, and a chain has none. | **not reached** | [Decision](../decisions/one-history.md) | none |
-| K10 | A replay credits a new account that took a lost one's number. | **not reached** | [Review](../reviews/review-replays-and-successions.md) | none |
+| K10 | A replay credits a new account that took a lost one's number. | **open** | [Three fixes were weighed](a-replay-credits-a-reused-account.md), and none was built. | none |
 | K11 | A server from a snapshot of its memory takes sends. | **not reached** | [Decision](../decisions/send-gate.md) | none |
 | K12 | A false `vouch` loses blocks, and an ended ledger's last receipt can be false. | **not reached** | [Entry](a-word-was-taken-before-the-next-checkpoint.md). Clients get receipts before any witness has the block. | none |
 | K13 | `restore` without the right to write the key's folder may replace a current store. | **not reached** | [Review](../reviews/review-replays-and-successions.md) | none |
@@ -164,7 +164,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | K62 | A ledger with a wiped replica waits while another is down. | **not reached** | [Entry](bug-diverged-replica.md) | none |
 | K63 | A validator with a log from over a week ago does not vote. | **not reached** | The proofs that it needs are pruned. | none |
 | K64 | A ledger that has left waits once two thirds of its validators are replaced. | **not reached** | [Entry](bug-tcore-8.md) | none; a test asserts the wait |
-| K65 | A read-only folder of keys passes `upgrade --check`. | **not reached** | [Review](../reviews/review-upgrades-and-repairs.md) | none |
+| K65 | A read-only folder of keys passes `upgrade --check`. | fixed | [Entry](read-only-keys-passed-the-upgrade.md) | `upgrade/read_only_keys.py` |
 | K66 | After an agent's key is lost, an older backup's replay fails. | **not reached** | [Review](../reviews/review-replays-and-successions.md) | none |
 | K68 | A Rust `Session` waits for ever for a pruned message. | **not reached** | [Entry](bug-api-7.md) | none |
 | K69 | A replica that restarts on very slow links does not vote. | **not reached** | [Entry](bug-stall-43.md) | none |
@@ -176,7 +176,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | K75 | An earlier release's restore leaves a replica waiting, or a backup unusable. | **not reached** | [Decision](../decisions/upgrade-after-the-deletion.md) | none |
 | K76 | A killed anvil loses its blocks, and no real node was tried. | **not reached** | [Decision](../decisions/sending-to-a-chain.md) | none |
 | K77 | The backlog of 12 million takes over ten seconds. | **open** | [Fewer passes](../decisions/fewer-passes.md) were not enough. | none; `outage.toml` shows it |
-| K78 | Six databases fall behind at the full rate. | **open** | [The watermark beside the step](../decisions/watermark-beside-the-step.md) gave [no gain](../measurements/after-the-spare-shares.md). | none; `postgres.toml` shows it |
+| K78 | Six databases fall behind at the full rate. | **open** | [The watermark beside the step](../decisions/watermark-beside-the-step.md) gave [no gain](../measurements/after-the-spare-shares.md), and the fixes since cost the databases 8% more processor time. | none; `postgres.toml` shows it |
 | K79 | One database's bulk sends are slower than at `2fe935e7`. | **open** | [The same attempt](../measurements/after-the-spare-shares.md). | none; `postgres-bulk.toml` shows it |
 | K80 | `banks.toml` misses its limits. | **open** | scale-1 was [one cause](../measurements/what-limits-banks.md). It was not played after that fix. | none; `banks.toml` shows it |
 | K81 | A storm of polls delays payments. | **open** | [Threads for lookups](../decisions/lookups-on-their-own-threads.md) were not enough. | none; `http-storm.toml` shows it |
