@@ -565,8 +565,6 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [While a destination was down, an unlisted key's `status` was answered](stranger-was-answered-during-an-outage.md)
 - [The harness cannot play or judge a real loss of power (open)](the-harness-cannot-judge-a-loss-of-power.md)
 - [`upgrade` waited for a database that had exited](upgrade-waits-for-a-database.md)
-- [A gone ledger that did not leave waits for removed validators (open)](a-gone-ledger-waits-for-removed-validators.md)
-- [One lowered share of disk deadlocks two honest ledgers (open)](one-lowered-share-deadlocks-two-ledgers.md)
 - [A listener can miss a credit that a replay posts (open)](a-listener-missed-a-replayed-credit.md)
 - [A pay-out was shown under a payment's id](a-pay-out-had-a-payments-id.md)
 - [A replay credits whoever has a lost account's number (open)](a-replay-credits-a-reused-account.md)
@@ -574,3 +572,6 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [An owner could not close a busy account](an-owner-could-not-close-a-busy-account.md)
 - [A read-only folder of keys passed `upgrade --check`](read-only-keys-passed-the-upgrade.md)
 - [`restore` said "has lost nothing" of a mirror that had been given up](restore-trusted-a-mirror-that-was-given-up.md)
+- [A ledger that was marked as gone while down waits for validators that were removed](a-dead-ledger-waits-for-removed-validators.md)
+- [One lowered share of disk deadlocks two honest ledgers](a-lowered-share-deadlocks-two-lanes.md)
+- [Three edges of an agent's journal](three-edges-of-the-journal.md)

@@ -1,6 +1,6 @@
 # Every known bug, and its state
 
-This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 218 rows, 82 are fixed, 46 open, 85 not reached and 5 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
+This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 219 rows, 81 are fixed, 51 open, 83 not reached and 4 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
 
 | state | means |
 | --- | --- |
@@ -23,8 +23,8 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | clients-7, record-4 | A chain's numbered account has an empty, complete statement. | fixed | [Entry](mistyped-filter-gave-the-whole-ledger.md) | `answers/misread_filters.py` |
 | clients-11 | A closed lane's payment stays `pending`. | fixed | [Entry](a-closed-lanes-payment-stayed-pending.md) | `archive/lost_destination.py` |
 | core-1 | A send to a gone ledger is debited, and keeps its source from starting. | **open** | [Mended](a-send-to-a-gone-ledger-stops-its-source.md), but for the sends of a contract, a database or a chain. | `governors/send_to_a_gone_ledger.py`; none for the rest |
-| core-2 | A gone ledger that did not leave waits for removed validators. | **not reached** | [Entry](a-gone-ledger-waits-for-removed-validators.md) | none |
-| core-3 | One lowered share of disk deadlocks two lanes. | **not reached** | [Entry](one-lowered-share-deadlocks-two-ledgers.md) | none |
+| core-2 | A gone ledger that did not leave waits for removed validators. | **open** | [Entry](a-dead-ledger-waits-for-removed-validators.md). A fix was drafted, and never compiled. | expected to fail: `governors/dead_ledger_returns.py` |
+| core-3 | One lowered share of disk deadlocks two lanes. | **open** | [Entry](a-lowered-share-deadlocks-two-lanes.md). Both fixes need a switch of rules. | expected to fail: `governors/lowered_share.py` |
 | core-4 | `limits pay-out` calls a refused transfer credited. | **open** | [The answer is mended](a-refused-transfer-was-called-credited.md). The claim still waits until the peer is gone. | `succession/pruned_refund.py`; none for the rest |
 | db-1 | A login pays from another's account. | fixed | [Entry](a-login-paid-from-anothers-account.md) | `edges/permissions.rs` |
 | db-2 | After a partition, dead sessions lock the agent out. | fixed | [Entry](dead-sessions-locked-the-agent-out.md) | `the_server_gives_up_a_silent_agent_as_soon_as_the_agent_would_even_after_a_reset_all` |
@@ -35,8 +35,8 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | explorer-3 | Its form pays twice after a change of tab. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `browse_statements.py` |
 | explorer-6, explorer-7, explorer-9, explorer-10 | It shows old figures and rows, omits a refund, and hides an amount off the screen. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `browse_statements.py` |
 | explorer-8 | A lane's rate reaches back across an outage. | fixed | [Entry](explorer-denied-payments-and-showed-old-figures.md) | `answers/silent_destination.py` |
-| limits-1 | A distant replica of a large ledger never catches up. | fixed | [Entry](a-state-sync-outlasts-its-snapshot.md) | `a_wiped_replica_catches_up_although_its_state_sync_outlasts_the_retention` |
-| limits-2 | A restarted archive reads ten times more slowly. | fixed | [Decision](../decisions/archive-store.md) has what was measured. | none; `store/cost.rs` has a benchmark |
+| limits-1 | A distant replica of a large ledger never catches up. | fixed | [Entry](a-state-sync-outlasts-its-snapshot.md). Its case was played again only at 68 MB. | `leases.rs`. The node's test also passes without the fix |
+| limits-2 | A restarted archive reads ten times more slowly. | **open** | [The filters are gone](../decisions/archive-store.md), but its script was not run again on 20 or more cores. | none |
 | ops-1 | Moving a stopped network ends its databases. | fixed | [Entry](a-move-ended-every-database.md). See fix-b-3. | `moves/whole_network.py` |
 | ops-2 | A second succession pays twice. | fixed | [Entry](a-second-succession-paid-twice.md) | `succession/one_after_another.py` |
 | ops-3 | A successor lacks an asset that joined after the backup. | fixed | [Entry](a-successor-dropped-a-later-asset.md) | `succession/later_asset.py` |
@@ -47,7 +47,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | ops-9 | A listener misses a credit after a replay. | **open** | [Entry](a-listener-missed-a-replayed-credit.md). No fix was tried. | expected to fail: `replays/listener_and_an_unposted_credit.py` |
 | ops-10 | After a succession, `backup` fails or calls nothing verified. | fixed | [Entry](no-backup-after-a-succession.md) | `succession/one_after_another.py` |
 | ops-11 | `restore` says "has lost nothing" of a retired mirror. | **open** | [`restore` now says that it cannot tell](restore-trusted-a-mirror-that-was-given-up.md). The replica still signs from that mirror. | `copies/given_up_mirror.py`; expected to fail: `a_replica_does_not_sign_from_a_mirror_that_was_given_up` |
-| ops-12 | A replay fails until the restored server has a standby. | fixed | [The runbook](../../docs/operating/restore-a-database.md) now begins with the standby. | none |
+| ops-12 | A replay fails until the restored server has a standby. | fixed | [The runbook](../../docs/operating/restore-a-database.md) now begins with the standby. It was not run as typed. | none |
 | outside-1 | After damage, a complete statement lacks payments. | fixed | [Entry](archive-damage-hid-payments.md). See fix-a-7. | `archive/damage.py` |
 | outside-2 | A restored SQLite example spends a value twice. | fixed | [Entry](a-restored-sqlite-example-spent-twice.md) | `tests/test_cases.py` |
 | outside-3 | After a replay, a repeat is "a different send". | fixed | [Entry](a-replay-respelled-an-address.md) | `crates/ledgers/send-cases.txt` |
@@ -78,7 +78,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | faults-2, upgrade-1 | Schema 22 was changed in place, which stopped a database at its upgrade, or returned valid payments. | fixed | [Entry](a-released-migration-was-edited.md) | `an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one` |
 | faults-3 | A wrong clock makes `health` pass for a halted chain. | fixed | [Entry](a-wrong-clock-passes-for-slow-finality.md) | `a_sealers_fast_clock_does_not_hide_a_halted_chain` |
 | faults-4 | A chain with a slow clock takes nothing from a busy source. | fixed | [Entry](a-slow-chain-takes-nothing-from-a-busy-source.md) | `a_chain_with_a_slow_clock_is_named_and_still_paid_by_a_busy_source` |
-| faults-5 | A lane that a chain's owner has stopped is shown nowhere. | fixed | [Entry](a-stopped-lane-is-shown-nowhere.md) | `health_and_status_show_a_lane_that_a_chains_owner_has_stopped` |
+| faults-5 | A lane that a chain's owner has stopped is shown nowhere. | fixed | [Entry](a-stopped-lane-is-shown-nowhere.md). `limits` still omits it. | `health_and_status_show_a_lane_that_a_chains_owner_has_stopped` |
 | upgrade-2 | The upgrade makes every archive "damaged". | fixed | [Entry](archive-lost-in-a-power-cut.md) has the conversion. | `archive/first_format.py` |
 | upgrade-3, fix-a-2, fix-a-6 | No statement works between releases, and saved cursors are refused. | fixed | [Entry](an-upgrade-voided-cursors-and-statements.md) | `a_search_and_its_result_keep_the_encodings_of_42474383` |
 | upgrade-4, record-5 | A pay-out's row in `tidewater.received` has a payment's id. | fixed | [Entry](a-pay-out-had-a-payments-id.md) | `a_pay_out_is_not_shown_under_the_id_of_a_message` |
@@ -97,17 +97,17 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | fix-b-1 | An owner cannot close an account that keeps sending. | **open** | [Mended](an-owner-could-not-close-a-busy-account.md), but for a `delete` of the account. | `new_sends_cannot_keep_the_owner_from_closing_an_account`; none for the rest |
 | fix-b-2 | After an agent's restart, `health` misses a late lane. | fixed | [Entry](health-missed-sends-that-queued.md) | `sends/queued_sends.py` |
 | fix-b-3 | A move beside a dead ledger ends every database. | fixed | [Entry](a-move-ended-every-database.md) | `moves/beside_a_dead_ledger.py` |
-| fix-b-4 | A replay as root locks the agent out. | fixed | [Entry](an-agent-interrupted-a-replay.md) | `a_replay_leaves_no_lock_file_of_its_own_user` |
+| fix-b-4 | A replay as root locks the agent out. | fixed | [Entry](three-edges-of-the-journal.md) | `a_replay_leaves_no_lock_file_of_its_own_user` |
 | fix-b-5 | An `@` in a URL's query leads to another server, and shows the password. | fixed | [Entry](a-list-of-hosts-went-wrong.md) | `connection_string.rs` |
 | fix-b-6 | The page on upgrades lacked the step for schema 23. | fixed | [The page](../../docs/operating/upgrade.md#one-node-at-a-time) has it. | none |
-| fix-b-7 | A replay past a damaged step can miscount spare shares. | fixed | It now counts sends too. See [the first fix](damage-in-the-journal-went-unnoticed.md). | `a_step_whose_lanes_were_named_by_a_damaged_one_still_allows_its_sends` |
-| fix-b-8 | Segments that are deleted under a running agent look pruned. | fixed | A journal without segments now begins anew. See [the first fix](a-lost-journal-was-no-gap.md). | `journal/tests.rs` |
+| fix-b-7 | A replay past a damaged step can miscount spare shares. | fixed | [Entry](three-edges-of-the-journal.md) | `a_step_whose_lanes_were_named_by_a_damaged_one_still_allows_its_sends` |
+| fix-b-8 | Segments that are deleted under a running agent look pruned. | fixed | [Entry](three-edges-of-the-journal.md) | `journal/tests.rs` |
 | fix-b-9 | A successor that `42474383` made still opens at 0 without its file. | **not reached** | [Entry](an-earlier-successor-has-no-digest.md) | none |
 | none | `account=lodnon/1`, with a mistyped ledger, gives an empty, complete statement. | **open** | [Refused](mistyped-filter-gave-the-whole-ledger.md) on a founding reference ledger. [Elsewhere](a-mistyped-ledger-has-an-empty-statement.md) it may be an address. | `answers/misread_filters.py`; none for the rest |
 | K1, K32 | Payments skip the owner's check in `debit`, and a trigger sees a wrong total. | fixed | [Entry](payments-skipped-the-owners-check.md) | `edges/debits.rs` |
 | K2 | No event withdraws a credit that a fork has abandoned. | **open** | [Mended](../decisions/an-archive-and-a-fork.md), unless the archive has lost its data or the height is pruned. | `archive/fork_of_outcomes.py`; none for the rest |
 | K3 | `agent journal` names a step that a standby's backup lacks. | fixed | [Entry](pruning-advice-for-a-standbys-backup.md) | none |
-| K4 | A failover loses a confirmed, waiting send if a base backup had the standby's name. | **not reached** | [Entry](bug-yclient-6.md). To try: let `flush` check a replay position. | none |
+| K4 | A failover loses a confirmed, waiting send if a base backup had the standby's name. | **open** | [Entry](bug-yclient-6.md). `remote_apply` mended it in a trial, and is not the default. | none |
 | K5 | A lagging standby and another agent lose signed steps. | **not reached** | [Decision](../decisions/failover-or-restore.md). To try: sync each step to the standby agent before signing. | none |
 | K6 | A database that loses its store and its active agent's disk ends. | **not reached** | [Decision](../decisions/agent-journal.md). The standby's journal lacks the newest step. | none |
 | K7 | A succession sends pruned payments to suspense as one sum. | **not reached** | [Decision](../decisions/succession.md). To try: read the archives. | none |
@@ -165,7 +165,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | K63 | A validator with a log from over a week ago does not vote. | **not reached** | The proofs that it needs are pruned. | none |
 | K64 | A ledger that has left waits once two thirds of its validators are replaced. | **not reached** | [Entry](bug-tcore-8.md) | none; a test asserts the wait |
 | K65 | A read-only folder of keys passes `upgrade --check`. | fixed | [Entry](read-only-keys-passed-the-upgrade.md) | `upgrade/read_only_keys.py` |
-| K66 | After an agent's key is lost, an older backup's replay fails. | **not reached** | [Review](../reviews/review-replays-and-successions.md) | none |
+| K66 | After an agent's key is lost, an older backup's replay fails. | **not reached** | [Review](../reviews/review-replays-and-successions.md). The runbook now has a step, which nobody has tried. | none |
 | K68 | A Rust `Session` waits for ever for a pruned message. | **not reached** | [Entry](bug-api-7.md) | none |
 | K69 | A replica that restarts on very slow links does not vote. | **not reached** | [Entry](bug-stall-43.md) | none |
 | K70 | A forgery holds up a chain's reverse lane, and a large change of committee cannot reach it. | **not reached** | A note must fit one transaction. | none |
@@ -223,8 +223,9 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | none | An archive of `42474383` that a power cut has already stopped cannot be converted. | **open** | [Entry](archive-lost-in-a-power-cut.md). Its library does not open it. | none |
 | none | An archive answers nothing while it repairs its store. | **open** | [Decision](../decisions/archive-store.md). A repair under running readers was rejected. | none |
 | none | After a change of keys, Python's `wait` cannot tell a pruned payment's outcome. | **open** | [Entry](python-called-true-proofs-false-after-new-keys.md). Only retired keys' signatures are left. | none |
+| none | By reading, a state sync of 2 GiB never begins below about 6 Mbit/s. | **not reached** | [Review](../reviews/timeouts-and-shares.md), which has further suspects. | none |
 | none | Large sends on 100 lanes outgrow a connector's socket. | fixed | [Entry](idle-lanes-kept-their-shares.md) | `spare_shares.rs` |
-| none | An old copy of every file of an agent, with a false word, passes for a move. | impossible | [It has the bytes of a move](../decisions/moving-an-agent.md). | `moves/stale_copies.py` has the copies that are refused |
+| none | An old copy of every file of an agent, with a false word, passes for a move. | **open** | The fix of ops-1 allows it, since [it has the bytes of a move](../decisions/moving-an-agent.md). `42474383` refused both. | none; `moves/stale_copies.py` has the copies that are refused |
 | none | The bench restarts no standby after a failover, and its audit knows no successor's balances. | **not reached** | [Measurement](../measurements/what-limits-banks.md) | none |
 | none | Nothing runs the soaks, `complete_chain` has no test, and the scripts of restores and heavy deadlines run in memory. | **not reached** | The other checks that had become weaker are [restored](../reviews/archives-under-faults.md#the-checks-that-had-become-weaker), and the oracle and the power cuts have archives. | none |
 | none | Small faults of messages and pages, and the leads that no script shows. | **not reached** | [The leads of the checks of `42474383`](../reviews/leads-of-42474383.md) | none |
