@@ -47,6 +47,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [A moved agent needs its own proof and its operator's word](decisions/moving-an-agent.md) | current |
 | [Send ids go on from the clock](decisions/send-ids.md) | current |
 | [Leases for a state sync](decisions/state-sync-leases.md) | current |
+| [The full runs of CI in the round for bugs](measurements/ci-runs.md) | current |
 | [Timeouts, retentions and shares](reviews/timeouts-and-shares.md) | current |
 | [What the fixes of sends, marks and the archive's store cost](measurements/cost-of-the-safer-sends-and-archive.md) | current |
 

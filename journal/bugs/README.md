@@ -575,3 +575,5 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A ledger that was marked as gone while down waits for validators that were removed](a-dead-ledger-waits-for-removed-validators.md)
 - [One lowered share of disk deadlocks two honest ledgers](a-lowered-share-deadlocks-two-lanes.md)
 - [Three edges of an agent's journal](three-edges-of-the-journal.md)
+- [A payment whose refund was in a gap was listed as not refunded](a-refund-in-a-gap-looked-unpaid.md)
+- [A test of the browser repeated its set-up up to ten times](the-browsers-stalled-ledger-was-set-up-ten-times.md)

@@ -1,6 +1,6 @@
 # Every known bug, and its state
 
-This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 219 rows, 81 are fixed, 51 open, 83 not reached and 4 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
+This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 220 rows, 82 are fixed, 51 open, 83 not reached and 4 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
 
 | state | means |
 | --- | --- |
@@ -103,6 +103,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | fix-b-7 | A replay past a damaged step can miscount spare shares. | fixed | [Entry](three-edges-of-the-journal.md) | `a_step_whose_lanes_were_named_by_a_damaged_one_still_allows_its_sends` |
 | fix-b-8 | Segments that are deleted under a running agent look pruned. | fixed | [Entry](three-edges-of-the-journal.md) | `journal/tests.rs` |
 | fix-b-9 | A successor that `42474383` made still opens at 0 without its file. | **not reached** | [Entry](an-earlier-successor-has-no-digest.md) | none |
+| none | A payment whose refund is in a gap is listed as not refunded, and a new webhook is told of filled gaps. | fixed | [Entry](a-refund-in-a-gap-looked-unpaid.md) | `archive/refund_in_a_gap.py` |
 | none | `account=lodnon/1`, with a mistyped ledger, gives an empty, complete statement. | **open** | [Refused](mistyped-filter-gave-the-whole-ledger.md) on a founding reference ledger. [Elsewhere](a-mistyped-ledger-has-an-empty-statement.md) it may be an address. | `answers/misread_filters.py`; none for the rest |
 | K1, K32 | Payments skip the owner's check in `debit`, and a trigger sees a wrong total. | fixed | [Entry](payments-skipped-the-owners-check.md) | `edges/debits.rs` |
 | K2 | No event withdraws a credit that a fork has abandoned. | **open** | [Mended](../decisions/an-archive-and-a-fork.md), unless the archive has lost its data or the height is pruned. | `archive/fork_of_outcomes.py`; none for the rest |
@@ -210,7 +211,7 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | K110 | A question went unanswered for 55 s beside a stopped and a backfilling replica. | **not reached** | Seen twice in `every_answer.py`. No case plays it now. | none |
 | K111 | After a recovery, `proof --from-source` could not tell. | **not reached** | [Review](../reviews/runbook-check.md) | none |
 | K112 | A repeated transaction got no answer in 30 s. | **not reached** | [Entry](bug-clients-67.md) | none |
-| K113 | A browser's test repeats its set-up ten times. | fixed | One stop of two replicas could cut a block short. | `a_transaction_that_no_block_holds_says_why` |
+| K113 | A browser's test repeats its set-up ten times. | fixed | [Entry](the-browsers-stalled-ledger-was-set-up-ten-times.md) | `a_transaction_that_no_block_holds_says_why` |
 | K114 | A lane into a chain stood for 12 s. | **not reached** | [Decision](../decisions/sending-to-a-chain.md) | none |
 | K115 | Two killed databases did not answer in 150 s. | **not reached** | [Decision](../decisions/ledger-kinds.md) | none |
 | K116 | The audit of a forgery among 64 ledgers never finished. | **not reached** | [Review](../reviews/every-kind.md) | none |

@@ -24,6 +24,6 @@
 
 ## Checks that had become weaker
 
-- `hostile_application.rs` no longer showed that a payment passes the owner's lock of its account.
+- `hostile_application.rs` no longer showed that a payment passes the owner's lock of its account. It does again, for the weaker lock `for no key update`.
 - The simulation of restores now counts a backup with its own mark as a rollback. [The decision](../decisions/moving-an-agent.md) says why: it has the bytes of a move.
 - No test shows that a slow store still bounds the count of sends, and late sends had no test from end to end.
