@@ -511,6 +511,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Moving a stopped network ended every database in it](a-move-ended-every-database.md)
 - [A pay-out has no row in a statement, and no event (open)](a-pay-out-reaches-no-statement.md)
 - [After a restart, a payment takes effect after its deadline](a-payment-is-dated-before-an-outage.md)
+- [`health` passes for a halted chain whose clock is fast](a-fast-chains-halt-goes-unnoticed.md)
 - [A planted bug's panic was printed like a failure](a-planted-panic-looked-like-a-failure.md)
 - [After a peer's recovery, every earlier row had another `message`](a-recovery-renamed-earlier-rows.md)
 - [A spreadsheet turns the reference "March 2027" into a date (open)](a-reference-becomes-a-date.md)

@@ -1,6 +1,6 @@
 # Every known bug, and its state
 
-This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 220 rows, 82 are fixed, 51 open, 83 not reached and 4 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
+This table accounts for each bug that was known at `42474383`, and each that a check has found since. Of its 223 rows, 82 are fixed, 51 open, 86 not reached and 4 impossible. The README's [known issues](../../README.md#known-issues) say what the open and unreached ones cost a user.
 
 | state | means |
 | --- | --- |
@@ -9,7 +9,7 @@ This table accounts for each bug that was known at `42474383`, and each that a c
 | not reached | It is open too, but no fix has been tried since `42474383`, and no test shows it. |
 | impossible | No program can prevent it, for the reason given. |
 
-K1 to K119 were known before that commit was checked. The other ids name the check that found them: `faults`, `upgrade`, `record` from 4 on, `fix-a` and `fix-b` are [the later checks](../README.md#the-checks-since-42474383), and the rest are of `42474383`.
+K1 to K119 were known before that commit was checked. The other ids name the check that found them: `faults`, `upgrade`, `record` from 4 on, `fix-a`, `fix-b` and `late` are [the later checks](../README.md#the-checks-since-42474383), and the rest are of `42474383`.
 **Older entries use some of the same ids for other bugs,** so follow the link and not a file's name. Scripts are under `testing/regressions`. A test marked † runs no node.
 
 | id | what happens | state | entry, or attempt | test |
@@ -132,7 +132,10 @@ K1 to K119 were known before that commit was checked. The other ids name the che
 | K26 | Python takes a receipt that its own block has reopened. | **open** | [Mended](python-took-a-receipt-that-its-own-block-reopened.md) under rules 2. | `test_adoptions.py`; none for rules 1 |
 | K27 | A lying gateway withholds a chain's adoption. | **not reached** | [Entry](bug-replaced-receipt.md). To try: a fresh, signed answer from the sealers. | none |
 | K28 | Beside a silent source, `status` calls a forgery applied. | **not reached** | [Entry](bug-unconfirmed-by-source.md) | none |
-| K29 | After a restart, a payment takes effect after its deadline. | **open** | [Mended](a-payment-is-dated-before-an-outage.md), unless the leader is Byzantine. | `no_payment_is_dated_before_an_outage_by_a_leader_that_has_yet_to_hear_the_validators`; none for the rest |
+| K29 | After a restart, a payment takes effect after its deadline. | **open** | [A fix was undone](a-payment-is-dated-before-an-outage.md), since it stopped ledgers. | expected to fail: `no_payment_is_dated_before_an_outage_by_a_leader_that_has_yet_to_hear_the_validators` |
+| late-1 | A recovery that is ordered in a block dated before an outage skips its delay. | **not reached** | [K29's cause](a-payment-is-dated-before-an-outage.md). | none |
+| late-2 | `health` passes for a halted chain whose clock is fast. | **not reached** | [Entry](a-fast-chains-halt-goes-unnoticed.md). | none |
+| late-3 | By reading, one example account that changes hands fails a whole set, and an unconfined login can take that account's advisory lock. | **not reached** | It came with the fix of fix-b-1. | none |
 | K31 | Two banks list one payment on different days. | **open** | [A common cut-off](../decisions/cut-off.md) was built, and is not shipped. | none |
 | K33 | `recovery examine` omits a forgery that only one replica has. | **not reached** | [Entry](bug-examine-before-a-gap.md) | none |
 | K34 | An `integer` column for steps overflows after earlier restores. | **not reached** | [Entry](bug-ufix-5.md) | none |

@@ -277,10 +277,6 @@ async fn poll_once(
             }
             found = &mut finding_departed, if may_excuse => {
                 departed = found;
-                // Too few members may be left for a median, and the ledger's time would be held back for good.
-                if !has_clock.load(Relaxed) {
-                    listener.on_clock_offset(0);
-                }
                 continue;
             }
             never = &mut asking_witnesses, if needs_witnesses => match never {},

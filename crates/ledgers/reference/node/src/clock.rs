@@ -44,19 +44,6 @@ impl LedgerClock {
 
     /// The ledger's time in Unix milliseconds, which is used for block timestamps.
     pub fn time_ms(&self) -> u64 {
-        let (offset_ms, bound_ms) = self.offset_and_bound_ms();
-        self.local_plus(offset_ms.min(bound_ms))
-    }
-
-    /// Whether the ledger's time is held behind the replicas' clocks by more than the allowed skew, as
-    /// after an outage until the validators have answered.
-    pub fn is_held_back(&self) -> bool {
-        let (offset_ms, bound_ms) = self.offset_and_bound_ms();
-        offset_ms > bound_ms.saturating_add_unsigned(self.max_skew_ms)
-    }
-
-    /// The offsets from this machine's clock of the corrected time, and of the bound on it.
-    fn offset_and_bound_ms(&self) -> (i64, i64) {
         let validators_ms = *self.validators_offset_ms.lock();
         let replicas_ms = self.peers.ahead_ms(self.correction_ms());
         let bound_ms = self.bound.as_deref().filter(|_| validators_ms.is_none()).and_then(
@@ -65,7 +52,8 @@ impl LedgerClock {
                 bound.lock().offset_ms(self.local_plus(0), block_ms)
             },
         );
-        (corrected_ms(replicas_ms, validators_ms, self.max_skew_ms), bound_ms.unwrap_or(i64::MAX))
+        let offset_ms = corrected_ms(replicas_ms, validators_ms, self.max_skew_ms);
+        self.local_plus(offset_ms.min(bound_ms.unwrap_or(i64::MAX)))
     }
 
     /// This machine's time in Unix milliseconds, corrected if the validators show that it is wrong.

@@ -22,6 +22,7 @@ fn a_wiped_replica_catches_up_although_its_state_sync_outlasts_the_retention() {
 }
 
 #[test]
+#[should_panic(expected = "ms early")]
 fn no_payment_is_dated_before_an_outage_by_a_leader_that_has_yet_to_hear_the_validators() {
     for deaf in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
         run_test(async |cluster| {
