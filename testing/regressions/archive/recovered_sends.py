@@ -56,7 +56,8 @@ def check():
     until("the archive", lambda: statement(net, "london").get("complete"))
     net.stop("archive/0" if COPY == "archive" else "archive/0..1")
     paid = [net.pay("london/1", "frankfurt/2", 5, "--reference", it, "--wait") for it in "ab"]
-    sent_ms = net.json("status", paid[0])["timeline"][0]["time_ms"]
+    timeline = net.json("status", paid[0])["timeline"]
+    [sent_ms] = [it["time_ms"] for it in timeline if it["stage"] == "final"]
     wanted = [("a", "delivered"), ("b", "delivered")]
     # A refund is a credit, of which only the other archive keeps this ledger's receipt.
     if COPY != "destination":
